@@ -67,6 +67,7 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.names.CreationCheck;
 import dev.shardlog.query.names.IndexClient;
+import dev.shardlog.query.reads.LogAccess;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.HeapPool;
@@ -158,7 +159,8 @@ public final class Gateway implements HttpServer.Handler {
         this.metrics = new Metrics(loop, surveyor);
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster);
         ActionEndpoints actions = new ActionEndpoints(loop, metadata, cluster, search.documents());
-        RecordEndpoints records = new RecordEndpoints(loop, metadata, cluster);
+        RecordEndpoints records =
+                new RecordEndpoints(loop, metadata, cluster, new LogAccess(search.documents().access));
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor);
         Operators operators = new Operators(loop, metadata, tokens);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));

@@ -7,6 +7,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.reads.RejectionFinder.Cursor;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class Shops {
 
     public List<String> rejections() {
         var _ = documents();
-        return rig.await(rig.client.rejections().page("shop", Cursor.FIRST, 1000, ""))
+        return rig.await(rig.client.rejections().page("shop", Cursor.FIRST, 1000, Principal.CLUSTER))
                 .findValuesAsString("reason");
     }
 }

@@ -1,12 +1,14 @@
 package dev.shardlog.query;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.SearchPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,9 +52,9 @@ final class InnerHits implements FollowUp {
         ArrayNode values = topHits.arrayNode()
                 .addAll(groups.stream().filter(group -> !group.isMissingNode()).toList());
         ObjectNode search = Json.object().put("size", 0).put(SearchPlan.WRAPS, true);
-        if (request.has("indices_boost")) {
-            search.set("indices_boost", request.get("indices_boost"));
-        }
+        Stream.of("indices_boost", HitDetails.WHOLE_SOURCE)
+                .filter(request::has)
+                .forEach(name -> search.set(name, request.get(name)));
         ObjectNode query = search.putObject("query").putObject("bool");
         query.putArray("must").addAll(Json.elements(request.path("query")));
         ArrayNode any = query.putArray("filter")

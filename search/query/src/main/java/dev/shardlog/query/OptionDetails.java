@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Gives a completion's options what the request asks of its hits, such as highlights, fields and inner hits. */
 final class OptionDetails implements FollowUp {
     private static final List<String> ASKED = Stream.concat(
-                    HitDetails.KEYS.stream(), Stream.of("version", "seq_no_primary_term"))
+                    HitDetails.KEYS.stream(), Stream.of(HitDetails.WHOLE_SOURCE, "version", "seq_no_primary_term"))
             .toList();
 
     private final JsonNode request;

@@ -1,13 +1,16 @@
 package dev.shardlog.query;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.HiddenFields;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,10 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
  * The parameters in the URL of a search. Most stand for members of its body, and win over them.
  *
  * @param token the name of the token that asks. Tokens have equal shares of the indexers' time
+ * @param seesHidden whether it may ask for {@link HiddenFields}
  */
-public record SearchParameters(Map<String, String> values, String token) {
-    public static final SearchParameters NONE = new SearchParameters(Map.of(), "");
-
+public record SearchParameters(Map<String, String> values, String token, boolean seesHidden) {
     /** How a list of indexes is resolved, and where it is searched. No index here is closed, hidden or throttled. */
     public static final List<String> FOR_INDEXES =
             List.of("preference", "ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
@@ -72,6 +74,8 @@ public record SearchParameters(Map<String, String> values, String token) {
             "_source_includes",
             "_source_excludes");
 
+    public static final SearchParameters NONE = new SearchParameters(Map.of(), "");
+
     public SearchParameters {
         // Every search has the statistics of its whole index, so the two types are one.
         String type = values.getOrDefault("search_type", "query_then_fetch");
@@ -82,10 +86,23 @@ public record SearchParameters(Map<String, String> values, String token) {
             throw Failure.invalid(
                     "[preference] [" + values.get("preference") + "] is not supported; use a string of your own");
         }
+        for (String name : OF_QUERY) {
+            if (values.containsKey(name) && !values.containsKey("q")) {
+                throw Failure.invalid("the parameter [" + name + "] needs [q]");
+            }
+        }
         String wildcards = values.get("expand_wildcards");
         if (wildcards != null && !wildcards.matches("(closed,|hidden,)*+(open|all)(,open|,all|,closed|,hidden)*+")) {
             throw Failure.invalid("[expand_wildcards] [" + wildcards + "] is not supported; every index is open");
         }
+    }
+
+    public SearchParameters(Map<String, String> values, Principal caller) {
+        this(values, caller.name(), HiddenFields.areOpenTo(caller));
+    }
+
+    public SearchParameters(Map<String, String> values, String token) {
+        this(values, token, false);
     }
 
     public SearchParameters(Map<String, String> values) {
@@ -125,7 +142,7 @@ public record SearchParameters(Map<String, String> values, String token) {
     SearchParameters only(List<String> names) {
         Map<String, String> kept = new TreeMap<>(values);
         kept.keySet().retainAll(names);
-        return new SearchParameters(kept, token);
+        return new SearchParameters(kept, token, seesHidden);
     }
 
     boolean allowsPartialResults() {
@@ -157,6 +174,9 @@ public record SearchParameters(Map<String, String> values, String token) {
     /** Writes the parameters into the body. */
     ObjectNode over(JsonNode body) {
         Json.members("search", body);
+        if (!seesHidden && Json.flag(body, HitDetails.WHOLE_SOURCE, false)) {
+            throw HiddenFields.refusal("[" + HitDetails.WHOLE_SOURCE + "]");
+        }
         ObjectNode json = (ObjectNode) body;
         new TreeMap<>(values).forEach((name, text) -> {
             switch (name) {

@@ -4,11 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.TimeSpan;
+import dev.shardlog.runtime.Failure;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -51,14 +57,17 @@ record ByQuery(
         if (verb == Action.Verb.DELETE && !body.has("query") && !call.query().containsKey("q")) {
             throw Action.invalid("query is missing");
         }
-        // As in OpenSearch, [size] is the older name of [max_docs].
-        long most = Json.count(body, body.has("max_docs") ? "max_docs" : "size", Integer.MAX_VALUE);
+        long most = Json.count(body, "max_docs", Integer.MAX_VALUE);
+        // As in OpenSearch, [size] is that of a batch, and an update writes back only what [_source] keeps.
         ObjectNode search = body.deepCopy()
-                .retain("query", "slice", "sort")
-                .put("size", Math.min(most, call.number("scroll_size", 1, USUAL_BATCH)))
+                .retain("query", "slice", "sort", "_source")
+                .put("size", Math.min(most, call.number("scroll_size", 1, Json.count(body, "size", USUAL_BATCH))))
                 .put("seq_no_primary_term", true)
-                .put("whole_source", true)
-                .put("_source", verb != Action.Verb.DELETE);
+                .put(HitDetails.WHOLE_SOURCE, true);
+        if (verb == Action.Verb.DELETE) {
+            search.put("_source", false);
+        }
+        checkSearch(verb, search, call);
         return new ByQuery(verb, call.indexes(), search, null, Map.of(), unbounded(most), proceeds(body));
     }
 
@@ -66,21 +75,18 @@ record ByQuery(
         ObjectNode body = bodyOf(call, "source", "dest", "max_docs", "conflicts");
         JsonNode source = body.path("source");
         JsonNode dest = body.path("dest");
-        Json.allow("source", source, "index", "query", "_source", "size", "slice", "sort");
+        Json.allow("source", source, "index", "query", "_source", "size", "slice", "sort", HitDetails.WHOLE_SOURCE);
         Json.allow("dest", dest, "index", "op_type", "version_type");
         String destination = Json.scalar("index", dest.path("index"));
         WriteRules.checkIndex(destination);
-        if (source.path("_source").isBoolean() && !source.get("_source").booleanValue()) {
-            throw Action.invalid("_source:false is not supported in this context");
-        }
         Map<String, String> options = new TreeMap<>();
         dest.forEachEntry((name, value) -> options.put(name, Json.scalar(name, value)));
         long most = Json.count(body, "max_docs", Integer.MAX_VALUE);
         ObjectNode search = ((ObjectNode) source.deepCopy())
                 .without("index")
-                .put("whole_source", true)
                 .put("size", Math.min(most, Json.count(source, "size", USUAL_BATCH)))
                 .put("version", true);
+        checkSearch(Action.Verb.INDEX, search, call);
         return new ByQuery(
                 Action.Verb.INDEX,
                 String.join(",", Json.scalars("index", source.path("index"))),
@@ -91,6 +97,40 @@ record ByQuery(
                 proceeds(body));
     }
 
+    private static void checkSearch(Action.Verb verb, ObjectNode search, ApiCall call) {
+        if (verb != Action.Verb.DELETE && SourceFilter.parse(search.path("_source")) == null) {
+            throw Action.invalid("_source:false is not supported in this context");
+        }
+        String slices = call.query().getOrDefault("slices", "1");
+        if ((slices.equals("auto") || call.number("slices", 1, 1) > 1) && search.has("slice")) {
+            throw Action.invalid("[slice] cannot be used with [slices]");
+        }
+        if (call.query().containsKey("scroll")) {
+            var _ = TimeSpan.millis("scroll", call.query().get("scroll"));
+        }
+    }
+
+    /**
+     * The same request, once it is settled whether it copies what its indexes hide. Unasked, it neither loses those fields nor puts
+     * them where they show.
+     *
+     * @param target null if the destination has no index yet
+     */
+    ByQuery copying(List<Mapping> sources, @Nullable Mapping target) {
+        if (search.has(HitDetails.WHOLE_SOURCE)) {
+            return this;
+        }
+        for (Mapping source : sources) {
+            if (!SourceFilter.shownBy(target).hidesAllThat(SourceFilter.shownBy(source))) {
+                throw Action.invalid(
+                        "the [_source] of [" + source.name() + "] hides fields that [" + destination
+                                + "] would show; set [whole_source] in [source] to true to copy them, or to false to leave them out");
+            }
+        }
+        ObjectNode whole = search.deepCopy().put(HitDetails.WHOLE_SOURCE, true);
+        return new ByQuery(verb, indexes, whole, destination, writeOptions, mostDocuments, proceeds);
+    }
+
     private static long unbounded(long most) {
         return most == Integer.MAX_VALUE ? Long.MAX_VALUE : most;
     }
@@ -99,6 +139,11 @@ record ByQuery(
     private static ObjectNode bodyOf(ApiCall call, String... members) {
         JsonNode body = Json.read(call.body());
         Json.allow("request", body, members);
+        if (body.has("max_docs")
+                && call.number("max_docs", 0, body.get("max_docs").asLong(0))
+                        != body.get("max_docs").asLong(0)) {
+            throw Failure.invalid("[max_docs] has one value in the URL and another in the body");
+        }
         Stream.of("max_docs", "conflicts")
                 .filter(call.query()::containsKey)
                 .forEach(name -> ((ObjectNode) body).put(name, call.query().get(name)));

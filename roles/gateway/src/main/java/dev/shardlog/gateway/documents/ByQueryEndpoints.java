@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Outcome;
@@ -31,13 +32,16 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -69,7 +73,12 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         String[] inPlace = Stream.of(
                         COMMON,
                         SearchParameters.FOR_COUNT,
-                        List.of("conflicts", "scroll_size", "request_cache", "search_type"))
+                        List.of(
+                                "conflicts",
+                                "scroll_size",
+                                "request_cache",
+                                "search_type=query_then_fetch",
+                                "search_type=dfs_query_then_fetch"))
                 .flatMap(List::stream)
                 .toArray(String[]::new);
         routes.addWithBody(
@@ -99,7 +108,7 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                 .thenCompose(Job::run);
     }
 
-    private static ByQuery checked(ClusterState state, ByQuery request) {
+    private ByQuery checked(ClusterState state, ByQuery request) {
         String name = request.destination();
         String index = name == null
                 ? null
@@ -107,7 +116,16 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         if (index != null && Names.indexes(state, request.indexes()).contains(index)) {
             throw Action.invalid("reindex cannot write into an index that it reads from, [" + index + "]");
         }
-        return request;
+        Function<String, @Nullable Mapping> mappingOf =
+                each -> search.documents().access.mappings.find(state, Names.presentScope(state, each));
+        return name == null
+                ? request
+                : request.copying(
+                        Names.indexes(state, request.indexes()).stream()
+                                .map(mappingOf)
+                                .filter(Objects::nonNull)
+                                .toList(),
+                        index == null ? null : mappingOf.apply(index));
     }
 
     /** What is left of a page once it is written. */
@@ -152,7 +170,7 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
             return copyPage(() -> search.scrolling()
                             .start(
                                     request.indexes(),
-                                    new SearchParameters(values, call.caller().name()),
+                                    new SearchParameters(values, call.caller()),
                                     request.firstSearch()))
                     .thenCompose(this::runFrom);
         }
@@ -239,7 +257,7 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                         .next(
                                 page.scrollId(),
                                 KEEP_ALIVE,
-                                new SearchParameters(Map.of(), call.caller().name()),
+                                new SearchParameters(Map.of(), call.caller()),
                                 call.caller()))));
                 return false;
             }));

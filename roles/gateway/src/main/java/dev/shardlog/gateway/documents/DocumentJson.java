@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,9 @@ final class DocumentJson {
      *
      * @param copies how many replicas a shard has
      * @param forced whether the request had {@code refresh=true}
+     * @param shown what an index lets an answer show of a source
      */
-    record Context(int copies, boolean forced) {}
+    record Context(int copies, boolean forced, BiFunction<String, byte[], byte[]> shown) {}
 
     private DocumentJson() {}
 
@@ -126,7 +128,7 @@ final class DocumentJson {
             putSeqNo(outcome.seqNo(), item.term, out);
             out.writeBooleanProperty("found", true);
             if (outcome.detail().length > 0) {
-                putSource(outcome.detail(), out);
+                putSource(context.shown().apply(item.index, outcome.detail()), out);
             } else {
                 out.writePOJOProperty("error", SOURCE_LEFT_OUT);
             }
@@ -138,6 +140,7 @@ final class DocumentJson {
     static void got(
             DocumentClient.Got got,
             String id,
+            SourceFilter shown,
             @Nullable SourceFilter source,
             SourceFiltering filtering,
             JsonGenerator out) {
@@ -149,7 +152,7 @@ final class DocumentJson {
         }
         out.writeBooleanProperty("found", document != null);
         if (document != null && source != null) {
-            putSource(filtering.apply(source, document.source()), out);
+            putSource(filtering.apply(shown, source, document.source()), out);
         }
     }
 

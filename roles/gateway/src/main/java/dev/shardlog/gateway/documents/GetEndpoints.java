@@ -4,6 +4,7 @@ import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.documents.mapping.HiddenFields;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.gateway.http.ApiCall;
@@ -13,6 +14,7 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.SourceFiltering;
@@ -43,7 +45,11 @@ public final class GetEndpoints {
     /** A document is held as it arrived, as it is written, and in the reply. */
     private static final long COPIES = 3;
 
-    private record Wanted(String name, String id, @Nullable SourceFilter source) {}
+    private record Wanted(String name, String id, @Nullable SourceFilter source, boolean whole) {
+        SourceFilter shownOf(DocumentClient.Got got) {
+            return whole ? SourceFilter.ALL : got.shown();
+        }
+    }
 
     /**
      * One document's part of an answer.
@@ -60,7 +66,8 @@ public final class GetEndpoints {
 
     public void addTo(RouteTable routes, ReadAdmission admission) {
         // Every get is real-time, which also serves a client that would accept less.
-        String[] parameters = Stream.concat(SourceOptions.PARAMETERS.stream(), Stream.of("realtime"))
+        String[] parameters = Stream.concat(
+                        SourceOptions.PARAMETERS.stream(), Stream.of("realtime", HitDetails.WHOLE_SOURCE))
                 .toArray(String[]::new);
         routes.add(READ, "GET /{index}/_doc/{id}", admission.guarding(this::get), parameters);
         routes.add(READ, "GET /{index}/_source/{id}", admission.guarding(this::source), parameters);
@@ -69,7 +76,11 @@ public final class GetEndpoints {
     }
 
     private CompletableFuture<Reply> get(ApiCall call) {
-        Wanted wanted = new Wanted(call.index(), call.variable("id"), SourceOptions.of(call.query(), SourceFilter.ALL));
+        Wanted wanted = new Wanted(
+                call.index(),
+                call.variable("id"),
+                SourceOptions.of(call.query(), SourceFilter.ALL),
+                asksForWhole(call));
         return documents.get(wanted.name(), wanted.id()).thenCompose(got -> {
             Answer answer = answer(wanted, got);
             return write(
@@ -89,7 +100,8 @@ public final class GetEndpoints {
             throw Action.invalid("fetching source can not be disabled");
         }
         String id = call.variable("id");
-        return documents.get(call.index(), id).thenCompose(got -> {
+        Wanted wanted = new Wanted(call.index(), id, filter, asksForWhole(call));
+        return documents.get(wanted.name(), id).thenCompose(got -> {
             Document document = got.document();
             if (document == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "Document not found [" + got.index() + "]/[" + id + "]");
@@ -97,9 +109,18 @@ public final class GetEndpoints {
             return write(
                     call.offload(),
                     document.source().length,
-                    !filter.costsLittle(),
-                    () -> Replies.json(200, new SourceFiltering().apply(filter, document.source())));
+                    !filter.costsLittle() || !wanted.shownOf(got).costsLittle(),
+                    () -> Replies.json(
+                            200, new SourceFiltering().apply(wanted.shownOf(got), filter, document.source())));
         });
+    }
+
+    private static boolean asksForWhole(ApiCall call) {
+        boolean whole = call.flag(HitDetails.WHOLE_SOURCE, false);
+        if (whole && !HiddenFields.areOpenTo(call.caller())) {
+            throw HiddenFields.refusal("'" + HitDetails.WHOLE_SOURCE + "'");
+        }
+        return whole;
     }
 
     private CompletableFuture<Reply> write(Offload offload, int bytes, boolean costly, Supplier<Reply> reply) {
@@ -117,8 +138,11 @@ public final class GetEndpoints {
         int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
         return new Answer(
                 bytes,
-                wanted.source() != null && !wanted.source().costsLittle(),
-                (filtering, out) -> DocumentJson.got(got, wanted.id(), wanted.source(), filtering, out));
+                wanted.source() != null
+                        && !(wanted.source().costsLittle()
+                                && wanted.shownOf(got).costsLittle()),
+                (filtering, out) ->
+                        DocumentJson.got(got, wanted.id(), wanted.shownOf(got), wanted.source(), filtering, out));
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {
@@ -213,6 +237,7 @@ public final class GetEndpoints {
 
     private static List<Wanted> parse(ApiCall call) {
         SourceFilter source = SourceOptions.of(call.query(), SourceFilter.ALL);
+        boolean whole = asksForWhole(call);
         StrictJson.checkUtf8(call.body());
         // An id that is a number keeps its spelling, as in a bulk.
         JsonNode body = Json.read(call.body());
@@ -231,7 +256,8 @@ public final class GetEndpoints {
                 wanted.add(new Wanted(
                         call.caller().allowed(text(doc, "_index", call.optional("index"))),
                         text(doc, "_id", null),
-                        doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : source));
+                        doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : source,
+                        whole));
             }
         }
         if (wanted.isEmpty() || wanted.size() > MAX_IDS) {

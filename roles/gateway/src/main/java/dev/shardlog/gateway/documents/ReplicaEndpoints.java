@@ -39,8 +39,7 @@ public final class ReplicaEndpoints {
     private static CompletableFuture<Reply> page(RejectionFinder finder, ApiCall call) {
         int limit = (int) Math.min(call.number("limit", 0, USUAL_PAGE), RejectionFinder.MAX_PAGE);
         String index = requireNonNullElse(call.query().get("index"), "*");
-        return Replies.of(finder.page(
-                index, cursorOf(call.query().get("from")), limit, call.caller().name()));
+        return Replies.of(finder.page(index, cursorOf(call.query().get("from")), limit, call.caller()));
     }
 
     private static RejectionFinder.Cursor cursorOf(@Nullable String text) {

@@ -85,7 +85,7 @@ final class ScrollEndpoints {
     }
 
     private static SearchParameters parametersOf(ApiCall call) {
-        return new SearchParameters(call.query(), call.caller().name());
+        return new SearchParameters(call.query(), call.caller());
     }
 
     private static JsonNode bodyOf(ApiCall call, String... members) {

@@ -81,8 +81,7 @@ public final class SearchEndpoints {
     }
 
     private CompletableFuture<Reply> search(ApiCall call) {
-        SearchParameters parameters =
-                new SearchParameters(call.query(), call.caller().name());
+        SearchParameters parameters = new SearchParameters(call.query(), call.caller());
         if (call.query().containsKey("scroll")) {
             return Replies.of(client.scrolling().start(call.indexes(), parameters, call.body()));
         }
@@ -93,8 +92,8 @@ public final class SearchEndpoints {
     }
 
     private CompletableFuture<Reply> count(ApiCall call) {
-        return Replies.of(searching.count(
-                call.indexes(), new SearchParameters(call.query(), call.caller().name()), call.body()));
+        return Replies.of(
+                searching.count(call.indexes(), new SearchParameters(call.query(), call.caller()), call.body()));
     }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
@@ -177,10 +176,7 @@ public final class SearchEndpoints {
                 parameters.put(member.getKey(), text);
             }
         }
-        return new Item(
-                call.caller().allowed(indexes),
-                new SearchParameters(parameters, call.caller().name()),
-                body);
+        return new Item(call.caller().allowed(indexes), new SearchParameters(parameters, call.caller()), body);
     }
 
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */

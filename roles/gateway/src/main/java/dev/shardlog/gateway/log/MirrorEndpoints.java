@@ -50,7 +50,7 @@ public final class MirrorEndpoints {
         routes.add(
                 Permission.READ,
                 "POST /{index}/_export",
-                call -> Replies.of(exports.open(call.index(), call.flag("deletions", false))),
+                call -> Replies.of(exports.open(call.index(), call.flag("deletions", false), call.caller())),
                 "deletions");
         routes.add(Permission.READ, "GET /_log/exports/{part}", this::exportPage, "page");
         routes.add(Permission.READ, "GET /_log/shards/{shard}/changes", this::changes, "from", "limit", "wait");
@@ -58,7 +58,7 @@ public final class MirrorEndpoints {
 
     private CompletableFuture<Reply> exportPage(ApiCall call) {
         long page = call.number("page", 0, 0);
-        return pages.inTurn(1, () -> exports.read(call.variable("part"), page))
+        return pages.inTurn(1, () -> exports.read(call.variable("part"), page, call.caller()))
                 .thenApply(lines -> Reply.of(200, "application/x-ndjson", lines));
     }
 
@@ -75,7 +75,13 @@ public final class MirrorEndpoints {
                         .thenCompose(on -> tailPast(shard, from, wait))
                         .thenCompose(tail -> tail <= from
                                 ? completedFuture(ChangeClient.render(List.of(), from))
-                                : changes.read(shard, from, from + Math.min(limit, tail - from), pages, replayedPages)))
+                                : changes.read(
+                                        call.caller(),
+                                        shard,
+                                        from,
+                                        from + Math.min(limit, tail - from),
+                                        pages,
+                                        replayedPages)))
                 .exceptionally(error -> RecordEndpoints.pointPastGap(metadata, shard, from, Failure.of(error)))
                 .whenComplete((reply, error) -> reads--);
     }

@@ -18,6 +18,8 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.reads.LogAccess;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
@@ -45,13 +47,15 @@ public final class RecordEndpoints {
 
     private final Metadata metadata;
     private final ClusterCalls cluster;
+    private final LogAccess access;
 
     /** A page has whole blocks. This bounds by how much those that wait to be rendered exceed what was asked for. */
     private final MemoryQueue oversized;
 
     private int reads;
 
-    public RecordEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster) {
+    public RecordEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, LogAccess access) {
+        this.access = access;
         this.metadata = metadata;
         this.cluster = cluster;
         this.oversized = new MemoryQueue(loop, SHARED_BYTES);
@@ -80,14 +84,27 @@ public final class RecordEndpoints {
                                 "reads of large writes hold the " + (SHARED_BYTES >> 20)
                                         + " MiB that the node has for them");
                     }
-                    return call.offload()
-                            .run(() -> packed
-                                    ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit))
-                                    : render(found.decode(limit)))
+                    return requireOpen(call, found, limit)
+                            .thenCompose(open -> call.offload()
+                                    .run(() -> packed
+                                            ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit))
+                                            : render(found.decode(limit))))
                             .whenComplete((reply, error) -> room.release());
                 })
                 .exceptionally(error -> pointPastGap(metadata, shard.number(), from, Failure.of(error)))
                 .whenComplete((reply, error) -> reads--);
+    }
+
+    private CompletableFuture<Done> requireOpen(ApiCall call, Excerpt found, int limit) {
+        return !access.restricts(call.caller())
+                ? Done.now()
+                : call.offload()
+                        .run(() -> found.decode(limit).records().stream()
+                                .filter(record -> record.write().op() != Op.DROP)
+                                .map(record -> record.write().index())
+                                .distinct()
+                                .toList())
+                        .thenCompose(indexes -> access.require(call.caller(), indexes));
     }
 
     static Reply pointPastGap(Metadata metadata, int shard, long from, Failure failure) {

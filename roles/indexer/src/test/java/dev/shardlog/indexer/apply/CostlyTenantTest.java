@@ -19,6 +19,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.reads.RejectionFinder.Cursor;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
@@ -206,7 +207,7 @@ class CostlyTenantTest {
 
     @Test
     void soDoesAListOfItsRejections() {
-        assertPassesTheBacklog(rig -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+        assertPassesTheBacklog(rig -> rig.client.rejections().page("orders", Cursor.FIRST, 10, Principal.CLUSTER));
     }
 
     @Test
@@ -224,7 +225,8 @@ class CostlyTenantTest {
             return rig.indexes
                     .delete("orders", true)
                     .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8)))
-                    .thenCompose(created -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+                    .thenCompose(
+                            created -> rig.client.rejections().page("orders", Cursor.FIRST, 10, Principal.CLUSTER));
         });
     }
 
@@ -249,14 +251,14 @@ class CostlyTenantTest {
     }
 
     private static void assertRejected(Rig rig, String... ids) {
-        var page = rig.await(rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+        var page = rig.await(rig.client.rejections().page("orders", Cursor.FIRST, 10, Principal.CLUSTER));
         assertThat(page.get("rejections").findValuesAsString("id")).containsExactly(ids);
         assertThat(page.get("total").intValue()).isEqualTo(ids.length);
     }
 
     @Test
     void soDoesItsExport() {
-        assertPassesTheBacklog(rig -> rig.client.exports().open("orders", false));
+        assertPassesTheBacklog(rig -> rig.client.exports().open("orders", false, Principal.CLUSTER));
     }
 
     @Test
@@ -348,7 +350,7 @@ class CostlyTenantTest {
                     .isOne();
         }
         assertThat(new String(
-                        shops.persist(() -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""))
+                        shops.persist(() -> rig.client.rejections().page("orders", Cursor.FIRST, 10, Principal.CLUSTER))
                                 .json(),
                         UTF_8))
                 .containsOnlyOnce("absent");

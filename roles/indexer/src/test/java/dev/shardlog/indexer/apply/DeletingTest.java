@@ -17,6 +17,7 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.reads.RejectionFinder;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -251,7 +252,8 @@ class DeletingTest {
                 .toList());
         assertReplicasHold(20);
         assertThatThrownBy(() -> rig.get("shop", "id-30")).hasMessage("no such index [shop]");
-        JsonNode rejections = rig.await(rig.client.rejections().page("shop", RejectionFinder.Cursor.FIRST, 1, ""));
+        JsonNode rejections =
+                rig.await(rig.client.rejections().page("shop", RejectionFinder.Cursor.FIRST, 1, Principal.CLUSTER));
         assertThat(rejections.get("total").intValue()).isEqualTo(20);
         assertThat(rejections.at("/rejections/0/reason").asString()).contains("deleted while the write was on its way");
     }

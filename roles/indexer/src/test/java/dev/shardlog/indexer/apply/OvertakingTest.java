@@ -15,6 +15,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,7 +177,7 @@ class OvertakingTest {
     }
 
     private static String rejections(Rig rig, String index) {
-        return rig.await(rig.client.rejections().page(index, RejectionFinder.Cursor.FIRST, 1000, ""))
+        return rig.await(rig.client.rejections().page(index, RejectionFinder.Cursor.FIRST, 1000, Principal.CLUSTER))
                 .toString();
     }
 

@@ -7,6 +7,7 @@ import dev.shardlog.indexer.Rig;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.RejectionFinder.Cursor;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,6 @@ class RejectionsTest {
     }
 
     private static JsonNode page(Rig rig, String indexes, Cursor from) {
-        return rig.await(rig.client.rejections().page(indexes, from, 200, ""));
+        return rig.await(rig.client.rejections().page(indexes, from, 200, Principal.CLUSTER));
     }
 }

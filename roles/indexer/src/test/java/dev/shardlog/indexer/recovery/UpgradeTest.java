@@ -19,6 +19,7 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.reads.RejectionFinder;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
@@ -241,7 +242,7 @@ class UpgradeTest {
     }
 
     private static List<String> doubts(Rig rig) {
-        return rig.await(rig.client.doubts().page("*", RejectionFinder.Cursor.FIRST, 100, ""))
+        return rig.await(rig.client.doubts().page("*", RejectionFinder.Cursor.FIRST, 100, Principal.CLUSTER))
                 .get("doubts")
                 .valueStream()
                 .map(doubt -> doubt.get("id").asString() + " at " + doubt.get("position"))

@@ -23,6 +23,7 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.RejectionFinder;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,7 +55,8 @@ class CapacityTest {
         assertThat(rig.state.version() - before).as("commits").isLessThan(200);
         assertThatThrownBy(() -> rig.create("more", "{}")).hasMessageContaining("1000 indexes");
 
-        String refused = rig.await(rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 1, ""))
+        String refused = rig.await(
+                        rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 1, Principal.CLUSTER))
                 .at("/rejections/0/index")
                 .asString();
         rig.await(rig.indexes.delete("t-0", false));
@@ -118,7 +120,7 @@ class CapacityTest {
     }
 
     private static int rejected(Rig rig) {
-        return rig.await(rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 0, ""))
+        return rig.await(rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 0, Principal.CLUSTER))
                 .get("total")
                 .intValue();
     }

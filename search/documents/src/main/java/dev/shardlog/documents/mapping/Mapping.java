@@ -204,6 +204,10 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return definition.options().path("_source");
     }
 
+    public boolean hidesFields() {
+        return !shownSource().isMissingNode();
+    }
+
     /** The index's name as users know it. */
     public String name() {
         return Names.nameOf(index);

@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Bytes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -38,12 +39,14 @@ public record Retirement(String scope, long elapsedMillis, long micros) {
                 || state.values().containsKey(Names.RETIRED + scope)) {
             return Map.of();
         }
-        return Map.of(
+        Map<String, byte[]> writes = new HashMap<>(HiddenFields.markFor(state, scope));
+        writes.put(
                 Names.RETIRED + scope,
                 ByteBuffer.allocate(BYTES)
                         .putLong(ElapsedTime.millis(state))
                         .putLong(micros)
                         .array());
+        return writes;
     }
 
     /** Those whose mappings are whole, the last deletion first. */

@@ -69,10 +69,7 @@ final class TopHitsAggregator {
         List<TopHits.Candidate> chosen = top.inOrder();
         aggregator.budget.spend((long) STEPS_PER_HIT * chosen.size());
         List<SearchHit> hits = new HitFetcher(
-                        aggregator.scope.index(),
-                        asked.page(),
-                        asked.fetch().between(0, chosen.size()),
-                        aggregator.budget)
+                        aggregator.scope, asked.page(), asked.fetch().between(0, chosen.size()), aggregator.budget)
                 .fetch(chosen);
         return new BucketHits(
                 aggregator.scope.index(), docs.count(), best, aggregator.detailer.add(asked.details(), chosen, hits));

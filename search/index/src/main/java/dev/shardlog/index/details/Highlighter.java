@@ -8,6 +8,7 @@ import dev.shardlog.index.matching.Budget;
 import dev.shardlog.query.hits.Highlight;
 import dev.shardlog.query.hits.SourcePaths;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -35,9 +36,12 @@ final class Highlighter implements Detail {
     private record Prepared(Highlight field, @Nullable WordFinder finder, long stepsPerChar, Fragments fragments) {}
 
     private final List<Prepared> fields = new ArrayList<>();
+    private final SourceFilter shown;
     private final Budget budget;
 
-    Highlighter(List<Highlight> asked, Set<String> booleans, Query query, Budget budget) throws IOException {
+    Highlighter(List<Highlight> asked, Set<String> booleans, SourceFilter shown, Query query, Budget budget)
+            throws IOException {
+        this.shown = shown;
         this.budget = budget;
         for (Highlight field : asked) {
             var sought = SoughtWords.of(requireNonNullElse(field.query(), query), field, booleans, budget);
@@ -72,7 +76,7 @@ final class Highlighter implements Detail {
             budget.spendOnDetails(bytes.length);
             budget.borrow(parsedBytes);
             Map<SourcePaths, List<JsonNode>> values = SourceValues.gather(
-                    bytes, fields.stream().map(each -> each.field().sourcePaths()), budget);
+                    bytes, shown, fields.stream().map(each -> each.field().sourcePaths()), budget);
             for (Prepared each : fields) {
                 String text = textOf(
                         each.field(), requireNonNull(values.get(each.field().sourcePaths())));

@@ -3,7 +3,6 @@ package dev.shardlog.index.details;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
-import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
@@ -14,7 +13,6 @@ import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
-import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.Query;
 import java.io.IOException;
@@ -25,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -70,27 +67,21 @@ public final class HitDetailer {
             detailed.add(new SearchHit(
                     hit.score(),
                     hit.sort(),
-                    shown(hit.document(), scope.details().get(place).shown()),
+                    hit.document(),
                     new String(Json.write(members.get(detailed.size())), UTF_8)));
         }
         return detailed;
-    }
-
-    private Document shown(Document whole, @Nullable SourceFilter filter) {
-        return filter == null || whole.source().length == 0
-                ? whole
-                : new Document(
-                        whole.id(), whole.version(), whole.seqNo(), budget.filtering.apply(filter, whole.source()));
     }
 
     private List<Detail> prepare(HitDetails asked) throws IOException {
         List<Detail> details = new ArrayList<>();
         asked.columns().forEach(field -> details.add(valuesOf(field)));
         if (!asked.fields().isEmpty()) {
-            details.add(new SourceValues(asked.fields(), budget));
+            details.add(new SourceValues(asked.fields(), asked.shown(), budget));
         }
         if (!asked.highlights().isEmpty()) {
-            details.add(new Highlighter(asked.highlights(), Set.copyOf(asked.booleans()), scope.query(), budget));
+            details.add(new Highlighter(
+                    asked.highlights(), Set.copyOf(asked.booleans()), asked.shown(), scope.query(), budget));
         }
         for (Map.Entry<String, Query> named : asked.named().entrySet()) {
             details.add(nameOf(named.getKey(), new Probe(translator, named.getValue(), false, budget)));

@@ -45,6 +45,7 @@ final class NestedHitFinder implements Detail {
     private final Clause clause;
     private final int weight;
     private final Sorting sorting;
+    private final Search.Scope scope;
     private final HitDetailer detailer;
     private final Window window = new Window();
 
@@ -61,10 +62,8 @@ final class NestedHitFinder implements Detail {
         this.clause = own.translate(asked.query(), asked.page().scored());
         this.weight = own.weight();
         this.sorting = translator.sorting(asked.sortFilters());
-        this.detailer = new HitDetailer(
-                new Search.Scope(index, asked.query(), null, List.of(), List.of(asked.details()), Map.of()),
-                translator,
-                budget);
+        this.scope = new Search.Scope(index, asked.query(), null, List.of(), List.of(asked.details()), Map.of());
+        this.detailer = new HitDetailer(scope, translator, budget);
     }
 
     @Override
@@ -127,7 +126,7 @@ final class NestedHitFinder implements Detail {
         Paging page = asked.page();
         budget.spendOnDetails((long) STEPS_PER_HIT * chosen.size());
         List<SearchHit> hits =
-                detailer.add(0, chosen, new HitFetcher(index, page, asked.fetch(), budget).fetch(chosen));
+                detailer.add(0, chosen, new HitFetcher(scope, page, asked.fetch(), budget).fetch(chosen));
         ObjectNode json = Json.object();
         ObjectNode list = json.putObject("hits");
         list.putObject("total").put("value", total).put("relation", "eq");

@@ -10,19 +10,21 @@ import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.hits.SourceField;
 import dev.shardlog.query.hits.SourcePaths;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Shows a search's {@code fields}. */
-record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
+record SourceValues(List<SourceField> fields, SourceFilter shown, Budget budget) implements Detail {
     private static final int BYTES_PER_VALUE = 64;
 
     @Override
@@ -38,7 +40,7 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
             budget.borrow(parsedBytes);
             budget.spendOnDetails(source.length + fields.size());
             Map<SourcePaths, List<JsonNode>> values =
-                    gather(source, fields.stream().map(SourceField::sourcePaths), budget);
+                    gather(source, shown, fields.stream().map(SourceField::sourcePaths), budget);
             for (SourceField field : fields) {
                 show(field, values, into.get(i));
             }
@@ -50,13 +52,13 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         ArrayNode list = hit.arrayNode();
         for (JsonNode value : requireNonNull(values.get(field.sourcePaths()))) {
             budget.spendOnDetails(BYTES_PER_VALUE);
-            JsonNode shown = field.render(value);
-            if (shown != null) {
-                budget.keep(BYTES_PER_VALUE + 2L * shown.toString().length());
+            JsonNode rendered = field.render(value);
+            if (rendered != null) {
+                budget.keep(BYTES_PER_VALUE + 2L * rendered.toString().length());
                 list.add(
                         field.normalizer() == null
-                                ? shown
-                                : list.stringNode(normalized(field.normalizer(), shown.asString(), budget)));
+                                ? rendered
+                                : list.stringNode(normalized(field.normalizer(), rendered.asString(), budget)));
             }
         }
         if (!list.isEmpty()) {
@@ -69,8 +71,20 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         return budget.analysing(keyword, () -> Analyzers.normalizeStored(normalizer, keyword));
     }
 
-    /** For each list of paths, what lies at any of them, with arrays taken apart. */
-    static Map<SourcePaths, List<JsonNode>> gather(byte[] source, Stream<SourcePaths> wanted, Budget budget) {
+    /** For each list of paths, what lies at any of them, with arrays taken apart. A field that is hidden shows only if it has {@code store}. */
+    static Map<SourcePaths, List<JsonNode>> gather(
+            byte[] source, SourceFilter shown, Stream<SourcePaths> wanted, Budget budget) {
+        if (shown.equals(SourceFilter.ALL)) {
+            return gather(source, wanted, budget);
+        }
+        Map<SourcePaths, List<JsonNode>> values = new HashMap<>();
+        wanted.collect(Collectors.groupingBy(SourcePaths::stored))
+                .forEach((stored, paths) -> values.putAll(
+                        gather(stored ? source : budget.filtering.apply(shown, source), paths.stream(), budget)));
+        return values;
+    }
+
+    private static Map<SourcePaths, List<JsonNode>> gather(byte[] source, Stream<SourcePaths> wanted, Budget budget) {
         List<Taker> all =
                 wanted.distinct().map(each -> new Taker(each, new TreeMap<>())).toList();
         Map<String, List<Taker>> takers = new HashMap<>();

@@ -14,6 +14,7 @@ import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.plan.Search;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
@@ -31,12 +32,14 @@ public final class HitFetcher {
     private static final int KEY_BYTES = 64;
 
     private final String index;
+    private final SourceFilter shown;
     private final Paging page;
     private final FetchOptions fetch;
     private final Budget budget;
 
-    public HitFetcher(String index, Paging page, FetchOptions fetch, Budget budget) {
-        this.index = index;
+    public HitFetcher(Search.Scope scope, Paging page, FetchOptions fetch, Budget budget) {
+        this.index = scope.index();
+        this.shown = scope.shown();
         this.page = page;
         this.fetch = fetch;
         this.budget = budget;
@@ -57,7 +60,7 @@ public final class HitFetcher {
         }
         SegmentDocuments documents = hit.segment().leaf().documents();
         Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
-        byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
+        byte[] source = filter == null ? whole.source() : budget.filtering.apply(shown, filter, whole.source());
         String path = hit.segment().path();
         if (!path.isEmpty() && filter != null) {
             source = Json.write(requireNonNullElse(Json.read(source).get(path), Json.object()));

@@ -80,9 +80,12 @@ record GraphTranslator(Translator translator, boolean scored) {
             case SynonymQuery synonyms -> {
                 List<String> words =
                         synonyms.getTerms().stream().map(Term::text).toList();
-                yield match.fields().size() == 1
-                        ? synonymsIn(match.fields().getFirst(), words)
-                        : MatchTranslator.inAnyField(translator, match, words, scored);
+                // A filter that drops every word of a stretch leaves a hole, which matches nothing, as in OpenSearch.
+                yield words.isEmpty()
+                        ? Clause.NOTHING
+                        : match.fields().size() == 1
+                                ? synonymsIn(match.fields().getFirst(), words)
+                                : MatchTranslator.inAnyField(translator, match, words, scored);
             }
             case PhraseQuery phrase -> path(match, phrase, unfinished != null);
             case BooleanQuery paths -> {
@@ -298,6 +301,9 @@ record GraphTranslator(Translator translator, boolean scored) {
      * @param required what narrows the documents that Lucene is asked about
      */
     private Clause run(Query query, int terms, List<Term> weighed, List<Clause> required) {
+        if (terms == 0) {
+            return Clause.NOTHING;
+        }
         Similarity.SimScorer similarity =
                 scored ? translator.vocabulary().similarity(translator.boost(), weighed) : null;
         translator

@@ -64,6 +64,7 @@ final class Completer {
             byte[] source = asked.source() == null
                     ? option.source()
                     : budget.filtering.apply(
+                            asked.shown(),
                             asked.source(),
                             found.segment().leaf().documents().read(found.doc()).source());
             budget.keep(

@@ -107,7 +107,7 @@ final class HitFinder {
 
     private List<SearchHit> fetch(Search.Scope scope, Translator translator, List<TopHits.Candidate> chosen)
             throws IOException {
-        List<SearchHit> hits = new HitFetcher(scope.index(), search.page(), search.fetch(), budget).fetch(chosen);
+        List<SearchHit> hits = new HitFetcher(scope, search.page(), search.fetch(), budget).fetch(chosen);
         return scope.details().isEmpty() ? hits : new HitDetailer(scope, translator, budget).add(0, chosen, hits);
     }
 

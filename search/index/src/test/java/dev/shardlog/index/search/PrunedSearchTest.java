@@ -23,6 +23,7 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SortOrder;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.DisMax;
@@ -163,7 +164,7 @@ class PrunedSearchTest {
                             new Search.Scope("shop", query, null, List.of()), page(List.of(), PRODUCTS, null))
                     .best();
             HitDetails explained = new HitDetails(
-                    List.of(), List.of(), List.of(), List.of(), Map.of(), true, List.of(), List.of(), null);
+                    List.of(), List.of(), List.of(), List.of(), Map.of(), true, List.of(), List.of(), SourceFilter.ALL);
             List<SearchHit> first = find(
                             new Search.Scope("shop", query, null, List.of(), List.of(explained), Map.of()),
                             page(List.of(), 10, null))

@@ -1,6 +1,5 @@
 package dev.shardlog.query.hits;
 
-import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.queries.Query;
@@ -9,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -18,7 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param booleans the paths of such fields, whose values are no words to mark in other fields
  * @param named the queries that have a {@code _name}
  * @param rescores the queries that order the first hits again
- * @param shown what the mapping lets hits show of their sources; null for all
+ * @param shown what the mapping lets hits show of their sources
  */
 public record HitDetails(
         List<Highlight> highlights,
@@ -29,31 +27,38 @@ public record HitDetails(
         boolean explain,
         List<NestedHits> innerHits,
         List<Query> rescores,
-        @Nullable SourceFilter shown) {
+        SourceFilter shown) {
     /** A member of a request, and of a hit on its way to the gateway. There it has a score or a null for each of {@link #rescores}. */
     public static final String RESCORE = "rescore";
 
-    /** The members of a request that it reads. */
+    /** A member of a request, which asks for what the mapping hides, in all its lists of hits. */
+    public static final String WHOLE_SOURCE = "whole_source";
+
+    /** The members that it reads for each list of hits. */
     public static final List<String> KEYS =
-            List.of("highlight", "docvalue_fields", "fields", "stored_fields", "explain", "whole_source");
+            List.of("highlight", "docvalue_fields", "fields", "stored_fields", "explain");
 
     /** For a search's hits, and then for those of each of its {@code top_hits}. Empty if none has any. Call it after reading the queries. */
     public static List<HitDetails> parse(QueryParser parser, JsonNode search, List<JsonNode> topHits) {
         if (parser.named().isEmpty()
                 && parser.level().innerHits().isEmpty()
-                && parser.mapping().shownSource().isMissingNode()
+                && !parser.mapping().hidesFields()
                 && !isAskedIn(parser, search)
                 && topHits.stream().noneMatch(json -> isAskedIn(parser, json))) {
             return List.of();
         }
         return Stream.concat(Stream.of(search), topHits.stream())
                 .map(json -> ofList(
-                        parser, json, Json.flag(search, "whole_source", false) ? null : shownBy(parser.mapping())))
+                        parser,
+                        json,
+                        Json.flag(search, WHOLE_SOURCE, false)
+                                ? SourceFilter.ALL
+                                : SourceFilter.shownBy(parser.mapping())))
                 .toList();
     }
 
     /** For one list of hits. */
-    static HitDetails ofList(QueryParser parser, JsonNode json, @Nullable SourceFilter shown) {
+    static HitDetails ofList(QueryParser parser, JsonNode json, SourceFilter shown) {
         QueryParser.Level level = parser.level();
         List<Query> rescores = Json.elements(json.path(RESCORE)).stream()
                 .map(stage ->
@@ -71,7 +76,7 @@ public record HitDetails(
                 new LinkedHashMap<>(level.named()),
                 Json.flag(json, "explain", false),
                 level.innerHits().stream()
-                        .map(listing -> NestedHits.parse(parser, listing))
+                        .map(listing -> NestedHits.parse(parser, listing, shown))
                         .toList(),
                 rescores,
                 shown);
@@ -82,10 +87,6 @@ public record HitDetails(
         return explain
                 || !named.isEmpty()
                 || Stream.of(highlights, columns, fields, innerHits).anyMatch(asked -> !asked.isEmpty());
-    }
-
-    private static @Nullable SourceFilter shownBy(Mapping mapping) {
-        return mapping.shownSource().isMissingNode() ? null : SourceFilter.parse(mapping.shownSource());
     }
 
     private static boolean isAskedIn(QueryParser parser, JsonNode json) {

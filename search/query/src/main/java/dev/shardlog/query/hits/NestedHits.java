@@ -1,6 +1,7 @@
 package dev.shardlog.query.hits;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
@@ -30,7 +31,7 @@ public record NestedHits(
 
     private static final int MAX_NAME_CHARS = 1024;
 
-    static NestedHits parse(QueryParser parser, Nested.Listing listing) {
+    static NestedHits parse(QueryParser parser, Nested.Listing listing, SourceFilter shown) {
         JsonNode options = listing.options();
         QueryParser.Level level = listing.level();
         Json.allow("inner_hits", options, KEYS);
@@ -48,7 +49,7 @@ public record NestedHits(
                         listing.query(),
                         page,
                         new FetchOptions(asked.source(), true, asked.withVersion(), asked.withSeqNo(), 0, page.top()),
-                        HitDetails.ofList(parser, options, null),
+                        HitDetails.ofList(parser, options, shown),
                         Nested.sortFilters(parser, page.nestedSorts().toList())));
     }
 

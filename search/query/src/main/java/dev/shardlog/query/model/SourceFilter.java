@@ -1,5 +1,7 @@
 package dev.shardlog.query.model;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
@@ -39,6 +41,17 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
         Json.allow("_source", json, "includes", "excludes");
         return new SourceFilter(
                 Json.scalars("includes", json.path("includes")), Json.scalars("excludes", json.path("excludes")));
+    }
+
+    /** What an index lets an answer show. It is applied before the request's own filter. */
+    public static SourceFilter shownBy(@Nullable Mapping mapping) {
+        return mapping == null ? ALL : requireNonNull(parse(mapping.shownSource()));
+    }
+
+    /** It goes by the patterns' spelling, so it may say no where the answer is yes. */
+    public boolean hidesAllThat(SourceFilter other) {
+        return excludes.containsAll(other.excludes)
+                && (other.includes.isEmpty() || (!includes.isEmpty() && other.includes.containsAll(includes)));
     }
 
     /** Whether {@linkplain SourceFiltering applying} it costs little more than parsing the document. */

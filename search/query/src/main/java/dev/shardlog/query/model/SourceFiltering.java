@@ -47,6 +47,11 @@ public final class SourceFiltering {
         return Json.write(walk.filter("", Json.read(source), filter.includes().isEmpty()));
     }
 
+    /** @param shown what the {@linkplain SourceFilter#shownBy mapping shows} */
+    public byte[] apply(SourceFilter shown, SourceFilter asked, byte[] source) {
+        return apply(asked, apply(shown, source));
+    }
+
     private boolean mayRemember(long bytes) {
         return rememberedBytes.addAndGet(bytes) <= MOST_REMEMBERED_BYTES;
     }

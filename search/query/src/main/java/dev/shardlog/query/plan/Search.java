@@ -6,6 +6,7 @@ import dev.shardlog.query.hits.FetchOptions;
 import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.queries.Query;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,11 @@ public record Search(
             return details.isEmpty() ? List.of() : details.getFirst().rescores();
         }
 
+        /** What its hits may show of their sources. */
+        public SourceFilter shown() {
+            return details.isEmpty() ? SourceFilter.ALL : details.getFirst().shown();
+        }
+
         /** The queries that never give scores. */
         public Stream<Query> unscored() {
             Stream<Query> usual = Stream.concat(Stream.ofNullable(postFilter), filters.stream());
@@ -71,7 +77,12 @@ public record Search(
     }
 
     public boolean hasDetails() {
-        return !scopes.isEmpty() && !scopes.getFirst().details().isEmpty();
+        for (Scope scope : scopes) {
+            if (!scope.details().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether anything needs the scores of its query. */

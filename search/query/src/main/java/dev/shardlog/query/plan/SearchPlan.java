@@ -58,7 +58,15 @@ public record SearchPlan(
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
-                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS, WRAPS, HitDetails.RESCORE),
+                    Stream.of(
+                            QUERY,
+                            POST_FILTER,
+                            SLICE,
+                            MIN_SCORE,
+                            BOOSTS,
+                            WRAPS,
+                            HitDetails.RESCORE,
+                            HitDetails.WHOLE_SOURCE),
                     HitDetails.KEYS.stream())
             .toList();
 

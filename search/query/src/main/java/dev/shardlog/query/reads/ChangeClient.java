@@ -15,6 +15,7 @@ import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.MemoryQueue;
+import dev.shardlog.runtime.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,7 @@ public final class ChangeClient {
      * @param replayTurns one is held while a replay is waited for. A page that nobody awaits may be gone when its reader returns
      */
     public CompletableFuture<JsonReply> read(
-            int shard, long from, long until, MemoryQueue turns, MemoryQueue replayTurns) {
+            Principal caller, int shard, long from, long until, MemoryQueue turns, MemoryQueue replayTurns) {
         ClusterState state = access.metadata.state();
         Chain chain = state.shard(shard).chain();
         long end = chain.gaps().stream()
@@ -76,7 +77,13 @@ public final class ChangeClient {
                         ? completedFuture(page)
                         : replayTurns.inTurn(
                                 1, () -> replay(page.indexer(), new ChangeMessages.Read(shard, from, end, true))))
-                .thenApply(page -> render(page.changes(), page.next()));
+                .thenCompose(page -> new LogAccess(access)
+                        .require(
+                                caller,
+                                page.changes().stream()
+                                        .map(ChangeMessages.Change::index)
+                                        .toList())
+                        .thenApply(open -> render(page.changes(), page.next())));
     }
 
     /** It waits for a replay that is under way, but not for room to start one, which lasts as long as others read. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Creations;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Effects;
@@ -13,6 +14,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.messages.IndexerMessages.Found;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.runtime.Done;
@@ -36,8 +38,15 @@ public final class DocumentClient {
      * @param index never an alias
      * @param deletedVersion that of an absent document's deletion, if that is remembered; otherwise -1
      * @param withheldBytes the size of a source that was larger than was asked for, whose document is then null; otherwise 0
+     * @param shown what the mapping lets an answer show of the document, which is whole
      */
-    public record Got(String index, long term, @Nullable Document document, long deletedVersion, int withheldBytes) {}
+    public record Got(
+            String index,
+            long term,
+            @Nullable Document document,
+            long deletedVersion,
+            int withheldBytes,
+            SourceFilter shown) {}
 
     /** Gets documents for one request, in which each alias stands for one index throughout. */
     public interface Reader {
@@ -135,13 +144,30 @@ public final class DocumentClient {
                     .thenApply(asked -> indexOf(state, asked))
                     .thenCompose(index -> inScope.apply(Names.presentScope(state, index))
                             .thenCompose(found -> found.indexExists()
-                                    ? completedFuture(new Got(
-                                            index,
-                                            terms.applyAsLong(index),
-                                            found.document(),
-                                            found.deletedVersion(),
-                                            found.withheldBytes()))
+                                    ? mappingOf(index)
+                                            .thenApply(mapping -> new Got(
+                                                    index,
+                                                    terms.applyAsLong(index),
+                                                    found.document(),
+                                                    found.deletedVersion(),
+                                                    found.withheldBytes(),
+                                                    SourceFilter.shownBy(mapping)))
                                     : explainAbsence(name, index)));
+        }
+
+        /** A replica may have an index that was created after this state. */
+        private CompletableFuture<Mapping> mappingOf(String index) {
+            String scope = Names.presentScope(state, index);
+            Mapping known = access.mappings.find(state, scope);
+            return known != null
+                    ? completedFuture(known)
+                    : access.metadata.confirmed().thenApply(latest -> {
+                        Mapping late = access.mappings.find(latest, scope);
+                        if (late == null) {
+                            throw Failure.retryable("this node has no mapping of [" + index + "]");
+                        }
+                        return late;
+                    });
         }
 
         /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */

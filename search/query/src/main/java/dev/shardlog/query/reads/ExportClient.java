@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.HiddenFields;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.Names;
@@ -15,6 +16,7 @@ import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,7 +29,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Opens one view of an index on a replica of each partition, and reads its pages. It keeps nothing, so any node can go on. */
 public final class ExportClient {
-    private static final Pattern PART = Pattern.compile("([0-9a-f]{32})\\.(.+)");
+    /** Starts the key of a view that has {@link HiddenFields}, so that knowing the key is not enough to read it. */
+    private static final String HIDING = "h";
+
+    private static final Pattern PART = Pattern.compile("(" + HIDING + "?[0-9a-f]{32})\\.(.+)");
 
     private final Access access;
     private final ReplicaSelector replicas;
@@ -40,12 +45,13 @@ public final class ExportClient {
     }
 
     /** {@code POST /INDEX/_export}. The view has every write acknowledged before the call. */
-    public CompletableFuture<JsonReply> open(String name, boolean withDeletions) {
+    public CompletableFuture<JsonReply> open(String name, boolean withDeletions, Principal caller) {
         return access.read(state -> access.mappings.resolve(state, name)).thenCompose(index -> {
+            requireOpen(index, caller);
             ClusterState state = access.metadata.state();
             return access.tailsOf(state.shardNumbers())
                     .thenCompose(tails -> Futures.all(state.layout().partitions().stream()
-                            .map(partition -> open(partition, tails, index.index(), withDeletions))
+                            .map(partition -> open(partition, tails, index, withDeletions))
                             .toList()))
                     // Only a later mapping is sure to have the fields of all those documents.
                     .thenCompose(parts -> access.read(later -> access.mappings.find(later, index.index()))
@@ -53,20 +59,27 @@ public final class ExportClient {
                                 if (mapping == null) {
                                     throw Names.noSuchIndex(name);
                                 }
+                                requireOpen(mapping, caller);
                                 return render(mapping, parts);
                             }));
         });
     }
 
+    private static void requireOpen(Mapping index, Principal caller) {
+        if (index.hidesFields() && !HiddenFields.areOpenTo(caller)) {
+            throw HiddenFields.refusal("an export of [" + index.name() + "]");
+        }
+    }
+
     private CompletableFuture<Part> open(
-            Partition partition, Map<Integer, Long> tails, String scope, boolean withDeletions) {
+            Partition partition, Map<Integer, Long> tails, Mapping index, boolean withDeletions) {
         long[] floors = partition.shards().stream()
                 .mapToLong(shard -> Access.tailIn(tails, shard))
                 .toArray();
         RandomGenerator random = access.loop.random();
-        String key = "%016x%016x".formatted(random.nextLong(), random.nextLong());
-        ExportMessages.Open request =
-                new ExportMessages.Open(key, new IndexerMessages.Target(partition.id(), floors), scope, withDeletions);
+        String key = (index.hidesFields() ? HIDING : "") + "%016x%016x".formatted(random.nextLong(), random.nextLong());
+        ExportMessages.Open request = new ExportMessages.Open(
+                key, new IndexerMessages.Target(partition.id(), floors), index.index(), withDeletions);
         return replicas.any(partition.replicas(), again -> request)
                 .thenApply(opened -> new Part(partition, key, opened));
     }
@@ -89,10 +102,13 @@ public final class ExportClient {
     }
 
     /** {@code GET /_log/exports/PART}. */
-    public CompletableFuture<byte[]> read(String part, long page) {
+    public CompletableFuture<byte[]> read(String part, long page, Principal caller) {
         Matcher words = PART.matcher(part);
         if (!words.matches()) {
             throw Failure.invalid("[" + part + "] is not a part of an export");
+        }
+        if (part.startsWith(HIDING) && !HiddenFields.areOpenTo(caller)) {
+            throw HiddenFields.refusal("this export");
         }
         return access.begin().thenCompose(state -> {
             Member holder = state.members().get(words.group(2));

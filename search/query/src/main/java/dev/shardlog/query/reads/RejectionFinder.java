@@ -1,7 +1,5 @@
 package dev.shardlog.query.reads;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
@@ -12,12 +10,15 @@ import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -26,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code GET /_log/rejections} or {@code /_log/doubts}. It reflects every write acknowledged before the call. */
 public final class RejectionFinder {
     public static final int MAX_PAGE = 1000;
+
+    private static final String WITHHELD =
+            "the index hides fields, so only a token that has the right 'write' too sees why";
 
     /** A place in the order of rejections: by shard, and then by position. */
     public record Cursor(int shard, long position) {
@@ -43,16 +47,24 @@ public final class RejectionFinder {
     }
 
     /** @param expression names, aliases and patterns, whether or not they exist */
-    public CompletableFuture<JsonReply> page(String expression, Cursor from, int limit, String token) {
+    public CompletableFuture<JsonReply> page(String expression, Cursor from, int limit, Principal caller) {
         return access.read(state -> state)
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(tails -> {
                     ClusterState state = access.metadata.state();
                     return access.names
-                            .run(state, expression, token, () -> namesOf(state, expression))
+                            .run(state, expression, caller.name(), () -> namesOf(state, expression))
                             .thenCompose(indexes -> {
                                 Pass pass = new Pass(state, indexes, tails, from, limit);
-                                return pass.count().thenCompose(counted -> pass.list(from.shard()));
+                                return pass.count()
+                                        .thenCompose(counted -> pass.list(from.shard()))
+                                        .thenCompose(listed -> new LogAccess(access)
+                                                .closedTo(
+                                                        caller,
+                                                        pass.found.stream()
+                                                                .map(Rejection::index)
+                                                                .toList()))
+                                        .thenApply(pass::render);
                             });
                 });
     }
@@ -104,13 +116,13 @@ public final class RejectionFinder {
             });
         }
 
-        CompletableFuture<JsonReply> list(int firstShard) {
+        CompletableFuture<Done> list(int firstShard) {
             int shard = firstShard;
             while (shard < counts.length && counts[shard] == 0) {
                 shard++;
             }
             if (shard >= counts.length || found.size() > limit) {
-                return completedFuture(render());
+                return Done.now();
             }
             RejectionMessages.ListFrom request = new RejectionMessages.ListFrom(
                     kind,
@@ -126,7 +138,8 @@ public final class RejectionFinder {
                     });
         }
 
-        private JsonReply render() {
+        /** @param closed the indexes whose reasons are left out, since one may quote a hidden value */
+        JsonReply render(Set<String> closed) {
             ObjectNode json = Json.object().put("total", Arrays.stream(counts).sum());
             ArrayNode page = json.putArray(kind.name().toLowerCase(Locale.ROOT));
             found.stream()
@@ -136,7 +149,7 @@ public final class RejectionFinder {
                             .put("position", rejection.position())
                             .put("index", rejection.index())
                             .put("id", rejection.id())
-                            .put("reason", rejection.reason()));
+                            .put("reason", closed.contains(rejection.index()) ? WITHHELD : rejection.reason()));
             if (found.size() > limit) {
                 json.put("next", found.getLast().shard() + ":" + found.getLast().position());
             }

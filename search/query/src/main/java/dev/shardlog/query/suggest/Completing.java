@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typos null for an exact prefix
  * @param categories any of which an input needs; none if the field has no contexts
+ * @param shown what the mapping lets it show
  * @param source null for none
  */
 public record Completing(
@@ -21,6 +22,7 @@ public record Completing(
         boolean skipsDuplicates,
         @Nullable Typos typos,
         List<Category> categories,
+        SourceFilter shown,
         @Nullable SourceFilter source) {
     /**
      * @param exactLength how much of the prefix has to be right

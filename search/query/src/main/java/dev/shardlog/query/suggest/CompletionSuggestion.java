@@ -61,6 +61,7 @@ record CompletionSuggestion(List<Lookup> lookups) implements Suggestion {
                     Json.flag(json, "skip_duplicates", false),
                     typosOf(json),
                     categoriesOf(mapping, options, json),
+                    SourceFilter.shownBy(mapping),
                     source);
             lookups.add(new Lookup(
                     mapping.index(), path, mapping.searchAnalysisOf(field), text, List.of(), List.of(), asked));

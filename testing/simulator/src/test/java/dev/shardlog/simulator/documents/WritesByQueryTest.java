@@ -89,6 +89,34 @@ class WritesByQueryTest {
     }
 
     @Test
+    void sizeIsThatOfABatchAndAnUpdateKeepsOnlyItsSource() {
+        JsonNode updated = ask("POST /shop/_update_by_query?refresh", "{'size':100,'_source':{'excludes':'stock'}}");
+        assertThat(updated.get("updated").intValue()).isEqualTo(PRODUCTS);
+        assertThat(updated.get("batches").intValue()).isEqualTo(PRODUCTS / 100);
+        assertThat(ask("GET /shop/_source/p1", "")).isEmpty();
+        assertThat(ask("POST /shop/_delete_by_query", "{'size':100,'query':{'match_all':{}}}")
+                        .get("deleted")
+                        .intValue())
+                .isEqualTo(PRODUCTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        max_docs=2    | {'max_docs':3}             | max_docs
+        slices=2      | {'slice':{'id':0,'max':2}} | slices
+        slices=0      | {}                         | slices
+        scroll=soon   | {}                         | scroll
+        search_type=x | {}                         | search_type
+        df=stock      | {}                         | df
+        refresh       | {'_source':false}          | _source
+        """)
+    void anOptionThatCannotBeHeededIsRefusedByName(String parameter, String body, String name) {
+        Http.Answer answer = world.await(send("writer-1", "POST /shop/_update_by_query?" + parameter, body));
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.json().at("/error/reason").asString()).contains(name);
+    }
+
+    @Test
     void manyAtOnceTakeTurnsForTheMemoryOfTheirPages() {
         Set<String> reading = new HashSet<>();
         Wires.Rule slow = world.wires()

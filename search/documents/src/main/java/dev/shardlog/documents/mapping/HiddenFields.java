@@ -1,0 +1,53 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Who may see what a mapping's {@code _source} hides. A token that may write could change that mapping, so only the others are kept
+ * from it. The log outlasts a deleted index, and its records tell only the index's name, so such a name is marked.
+ *
+ * <pre>
+ * hidden/NAME      empty; there for good once an index that hid fields has been deleted
+ * </pre>
+ */
+public final class HiddenFields {
+    private static final String MARKS = "hidden/";
+
+    private HiddenFields() {}
+
+    public static boolean areOpenTo(Principal caller) {
+        return caller.may(Principal.Right.WRITE);
+    }
+
+    /** @param what would show the caller hidden fields */
+    public static Failure refusal(String what) {
+        return new Failure(
+                Failure.Kind.FORBIDDEN,
+                what + " can show the fields that a mapping's [_source] hides, so it needs the right 'write' too");
+    }
+
+    /** Whether a record of the log that has this index's name may hold such a field. */
+    public static boolean mayBeLogged(ClusterState state, String name) {
+        return state.values().containsKey(MARKS + name)
+                || Stream.concat(
+                                Stream.of(Mappings.INDEXES + name),
+                                state.values(Mappings.INDEXES + name + '#').keySet().stream())
+                        .anyMatch(key -> hides(state, key.substring(Mappings.INDEXES.length())));
+    }
+
+    /** What the deletion of a scope has to write. */
+    static Map<String, byte[]> markFor(ClusterState state, String scope) {
+        return hides(state, scope) ? Map.of(MARKS + Names.nameOf(scope), new byte[0]) : Map.of();
+    }
+
+    private static boolean hides(ClusterState state, String scope) {
+        Stored defined = state.values().get(Mappings.fieldPrefix(scope));
+        return defined != null
+                && IndexDefinition.decode(defined.bytes()).options().has("_source");
+    }
+}
