@@ -25,7 +25,7 @@ final class SettingsTest {
         return served.send("PUT", "/_log/settings", body);
     }
 
-    /** Every node but these joins again, with a release that knows format 4. */
+    /** Every node but these joins again, with a release that knows format 5. */
     private void upgradeAllBut(String... names) {
         served.change(cluster -> {
             cluster.state.settings().expected().forEach((name, role) -> {
@@ -33,7 +33,7 @@ final class SettingsTest {
                     cluster.join(name, role);
                 }
                 Member old = requireNonNull(cluster.state.members().get(name));
-                int format = List.of(names).contains(name) ? 3 : 4;
+                int format = List.of(names).contains(name) ? 4 : 5;
                 cluster.apply(new MemberCommand.Join(
                         new Member(
                                 name,
@@ -82,7 +82,7 @@ final class SettingsTest {
                                 "compression",
                                 "false",
                                 "format",
-                                "3",
+                                "4",
                                 "object_log",
                                 "fast",
                                 "retention",
@@ -101,7 +101,7 @@ final class SettingsTest {
                         "compression",
                         "false",
                         "format",
-                        "3",
+                        "4",
                         "object_log",
                         "fast",
                         "retention",
@@ -126,8 +126,8 @@ final class SettingsTest {
     void theLatestFormatWaitsForEveryNode() {
         upgradeAllBut("writer-1");
         assertThat(served.api.settings().join().behind()).containsExactly("writer-1");
-        set("{'format': 'latest'}").isRefusal(409, "format 4 is not known to writer-1");
+        set("{'format': 'latest'}").isRefusal(409, "format 5 is not known to writer-1");
         upgradeAllBut();
-        assertThat(served.api.set(Map.of("format", "latest")).join().settings()).containsEntry("format", "4");
+        assertThat(served.api.set(Map.of("format", "latest")).join().settings()).containsEntry("format", "5");
     }
 }

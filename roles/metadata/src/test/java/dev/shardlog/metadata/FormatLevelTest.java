@@ -22,12 +22,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Upgrades node by node to a made-up release, whose level 4 brings the command {@code Exclude}. */
+/** Upgrades node by node to a made-up release, whose level 5 brings the command {@code Exclude}. */
 final class FormatLevelTest {
-    private static final Release NEXT = new Release(4, Map.of(OrderCommand.Exclude.class, 4));
+    private static final Release NEXT = new Release(5, Map.of(OrderCommand.Exclude.class, 5));
     private static final Command NEW_COMMAND =
             new Command.Signed("operator", 0, new Command.Noted("excluded", new OrderCommand.Exclude("objects", true)));
-    private static final Command RAISE = new SettingsCommand.Configure(4, null);
+    private static final Command RAISE = new SettingsCommand.Configure(5, null);
 
     private final Rig rig = Rig.running(1, 3);
     private final Map<String, SimNode> writers = new TreeMap<>();
@@ -63,28 +63,28 @@ final class FormatLevelTest {
         MetadataClient old = startWriter("w1", Release.CURRENT);
         MetadataClient upgraded = startWriter("w2", NEXT);
         for (int member = 0; member < 3; member++) {
-            assertRefused(upgraded, NEW_COMMAND, "needs format 4");
+            assertRefused(upgraded, NEW_COMMAND, "needs format 5");
             assertRefused(upgraded, RAISE, "m2, w1; upgrade");
             startMember(member, rig.nodes[member].disk(), NEXT);
             rig.write(member % 2 == 0 ? old : upgraded, 20L * member, 20L * member + 20);
             assertThat(rig.world.await(old.sync())).isEqualTo(rig.world.await(upgraded.sync()));
         }
-        assertRefused(old, NEW_COMMAND, "needs format 4");
+        assertRefused(old, NEW_COMMAND, "needs format 5");
         requireNonNull(writers.get("w1")).kill();
         rig.runMillis(5000);
         assertRefused(upgraded, RAISE, "not known to w1;");
 
         startWriter("w1", NEXT);
-        assertThat(rig.world.await(upgraded.commit(RAISE)).format()).isEqualTo(4);
+        assertThat(rig.world.await(upgraded.commit(RAISE)).format()).isEqualTo(5);
         assertThat(rig.world
                         .await(upgraded.commit(NEW_COMMAND))
                         .backend("objects")
                         .excluded())
                 .isTrue();
-        assertRefused(upgraded, new SettingsCommand.Configure(3, null), "cannot be lowered");
+        assertRefused(upgraded, new SettingsCommand.Configure(4, null), "cannot be lowered");
         assertThat(stops).isEmpty();
 
-        String refusal = "this cluster is at format 4, and this release of shardlog knows formats up to 3";
+        String refusal = "this cluster is at format 5, and this release of shardlog knows formats up to 4";
         startWriter("w1", Release.CURRENT);
         assertThatThrownBy(() -> startMember(0, rig.nodes[0].disk(), Release.CURRENT))
                 .hasMessageContaining(refusal);
