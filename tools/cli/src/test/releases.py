@@ -3,7 +3,8 @@
 
     releases.py LAUNCHER VERSION PORT      such as: releases.py ../old/shardlog 0.2.0 10950
 
-Run it once for each release, with that release's launcher. The nodes are killed, so their files end as after a crash.
+Run it once for each release, with that release's launcher and ports that no other has.
+The nodes are killed, so their files end as after a crash.
 """
 
 import json

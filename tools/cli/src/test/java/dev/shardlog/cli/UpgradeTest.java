@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +42,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
 @Tag("longest")
+@Execution(ExecutionMode.CONCURRENT)
 class UpgradeTest {
     @TempDir
     Path dir;
@@ -48,7 +51,7 @@ class UpgradeTest {
     private final HttpClient http = HttpClient.newHttpClient();
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, false", "0.2.0, false", "0.3.0, true", "0.4.0, true", "0.5.0, true"})
+    @CsvSource({"0.1.0, false", "0.2.0, false", "0.3.0, true", "0.4.0, true", "0.5.0, true", "0.6.0, true"})
     void everythingThatAReleaseStoredOpensWhole(String release, boolean recordsOwners) throws Exception {
         unpack(release);
         JsonNode expected = ApiJson.MAPPER.readTree(dir.resolve("expected.json"));

@@ -20,6 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Expects the same tokens, matches and scores as OpenSearch from the analysers of {@code analysis.json}, and from the built-in ones. */
 @Tag("outside")
+@Tag("longest")
 @ExtendWith(Servers.Shared.class)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class AnalysisDifferentialTest {

@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Nested objects, in a one-shard OpenSearch and in a cluster of many partitions. */
 @Tag("outside")
+@Tag("longest")
 @ExtendWith(Servers.Shared.class)
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class NestedDifferentialTest {
