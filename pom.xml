@@ -397,7 +397,8 @@
 
   <profiles>
     <profile>
-      <id>lint</id>
+      <!-- For `shardlog test`, which starts the tests' JVMs itself. -->
+      <id>tests</id>
       <dependencies>
         <dependency>
           <groupId>org.junit.platform</groupId>
@@ -406,11 +407,9 @@
         </dependency>
       </dependencies>
       <build>
-        <!-- Classes from an ordinary build would count as up to date, and never meet the linters. -->
-        <directory>${project.basedir}/target/lint</directory>
+        <directory>${project.basedir}/target/tests</directory>
         <plugins>
           <plugin>
-            <!-- For `shardlog test`, which starts each test class itself. -->
             <artifactId>maven-dependency-plugin</artifactId>
             <version>3.11.0</version>
             <executions>
@@ -426,6 +425,15 @@
               </execution>
             </executions>
           </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>lint</id>
+      <build>
+        <!-- Classes from an ordinary build would count as up to date, and never meet the linters. -->
+        <directory>${project.basedir}/target/lint</directory>
+        <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
             <artifactId>spotless-maven-plugin</artifactId>

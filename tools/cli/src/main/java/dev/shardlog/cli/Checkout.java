@@ -19,11 +19,15 @@ record Checkout(Path root) {
 
     /** Returns whether Maven succeeded. */
     boolean maven(List<String> arguments) throws IOException, InterruptedException {
+        return startMaven(arguments).waitFor() == 0;
+    }
+
+    Process startMaven(List<String> arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of("mvn", "-B", "--no-transfer-progress"));
         command.addAll(arguments);
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(root.toFile()).inheritIO();
         builder.environment().remove("CLASSPATH");
-        return builder.start().waitFor() == 0;
+        return builder.start();
     }
 }

@@ -34,19 +34,37 @@ final class TestCommand extends CliCommand {
         }
         int cores = Runtime.getRuntime().availableProcessors();
         Checkout checkout = Checkout.find();
-        if (!checkout.maven(List.of(
-                "-q", "--fail-at-end", "-T" + Math.min(MAX_MODULES_AT_ONCE, cores), "-Plint", "test-compile"))) {
-            throw Failure.invalid("a linter or the compiler failed");
+        if (!checkout.maven(compiling("tests", cores))) {
+            throw Failure.invalid("the compiler failed");
         }
         List<String> excludedTags = all ? List.of() : quick ? List.of("outside", "slow") : List.of("outside");
-        List<TestClass> failed = new TestRun(cores, excludedTags, out).failuresOf(TestClass.allIn(checkout));
-        for (TestClass test : failed) {
+        Process linters = checkout.startMaven(compiling("lint", cores));
+        try {
+            report(
+                    new TestRun(cores, excludedTags, out).failuresOf(TestJvm.forAll(TestClass.allIn(checkout))),
+                    linters.waitFor() == 0,
+                    out);
+        } finally {
+            linters.destroy();
+        }
+    }
+
+    private static List<String> compiling(String profile, int cores) {
+        return List.of(
+                "-q", "--fail-at-end", "-T" + Math.min(MAX_MODULES_AT_ONCE, cores), "-P" + profile, "test-compile");
+    }
+
+    private static void report(List<TestJvm> failed, boolean isLintClean, PrintWriter out) throws IOException {
+        for (TestJvm test : failed) {
             out.println("FAILED " + test.name() + "; all its output is in " + test.output());
             test.failureLines().forEach(out::println);
         }
         if (!failed.isEmpty()) {
-            throw Failure.invalid(
-                    "tests failed: " + failed.stream().map(TestClass::name).toList());
+            throw Failure.invalid("tests failed: "
+                    + failed.stream().map(TestJvm::name).toList() + (isLintClean ? "" : ", and so did a linter"));
+        }
+        if (!isLintClean) {
+            throw Failure.invalid("a linter failed; its message is above");
         }
         out.println("Every linter and test passed.");
     }

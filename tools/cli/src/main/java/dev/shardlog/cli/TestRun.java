@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -19,20 +18,15 @@ import java.util.concurrent.TimeUnit;
  * of those below it.
  */
 final class TestRun {
-    private static final int CORES_PER_JVM = 2;
-
     /** A module's classes tend to need the same things, such as a whole cluster each, so only some run at once. */
-    private static final int CORES_PER_JVM_OF_A_MODULE = 6;
-
-    /** The simulator's classes start no process, and together take the longest. */
-    private static final int CORES_PER_SIMULATOR = 4;
+    private static final int CORES_PER_JVM_OF_A_MODULE = 5;
 
     private final int cores;
     private final List<String> excludedTags;
     private final PrintWriter out;
-    private final List<TestClass> waiting = new ArrayList<>();
-    private final List<TestClass> running = new ArrayList<>();
-    private final List<TestClass> failed = new ArrayList<>();
+    private final List<TestJvm> waiting = new ArrayList<>();
+    private final List<TestJvm> running = new ArrayList<>();
+    private final List<TestJvm> failed = new ArrayList<>();
 
     TestRun(int cores, List<String> excludedTags, PrintWriter out) {
         this.cores = cores;
@@ -40,11 +34,9 @@ final class TestRun {
         this.out = out;
     }
 
-    List<TestClass> failuresOf(List<TestClass> tests) throws IOException, InterruptedException {
+    List<TestJvm> failuresOf(List<TestJvm> tests) throws IOException, InterruptedException {
         waiting.addAll(tests);
-        waiting.sort(Comparator.comparing((TestClass test) -> !test.mentions("longest"))
-                .thenComparing(test -> !test.mentions("slow") && !test.mentions("outside")));
-        int jvms = Math.max(1, cores / CORES_PER_JVM);
+        int jvms = Math.max(1, cores * 3 / 4);
         try (ExecutorService threads = Executors.newFixedThreadPool(jvms)) {
             for (Future<Boolean> thread : threads.invokeAll(Collections.<Callable<Boolean>>nCopies(jvms, this::work))) {
                 thread.get();
@@ -56,11 +48,11 @@ final class TestRun {
     }
 
     private boolean work() throws IOException, InterruptedException {
-        for (Optional<TestClass> next = take(); next.isPresent(); next = take()) {
+        for (Optional<TestJvm> next = take(); next.isPresent(); next = take()) {
             long startNs = System.nanoTime();
             boolean passed = false;
             try {
-                passed = next.get().passes(excludedTags);
+                passed = next.get().passes(excludedTags, cores);
             } finally {
                 finish(next.get(), passed, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs));
             }
@@ -69,24 +61,22 @@ final class TestRun {
     }
 
     /** Empty if every class that is left has a full module. The threads that fill that module will run them. */
-    private synchronized Optional<TestClass> take() {
-        Optional<TestClass> next = waiting.stream()
-                .filter(test -> running.stream()
-                                .filter(other -> other.module().equals(test.module()))
-                                .count()
-                        < Math.max(
-                                1,
-                                cores
-                                        / (test.module().endsWith("simulator")
-                                                ? CORES_PER_SIMULATOR
-                                                : CORES_PER_JVM_OF_A_MODULE)))
-                .findFirst();
+    private synchronized Optional<TestJvm> take() {
+        Optional<TestJvm> next = waiting.stream().filter(this::hasRoom).findFirst();
         next.ifPresent(waiting::remove);
         next.ifPresent(running::add);
         return next;
     }
 
-    private synchronized void finish(TestClass test, boolean passed, long seconds) throws IOException {
+    private boolean hasRoom(TestJvm test) {
+        return test.isSimulated()
+                || running.stream()
+                                .filter(other -> other.module().equals(test.module()))
+                                .count()
+                        < Math.max(1, cores / CORES_PER_JVM_OF_A_MODULE);
+    }
+
+    private synchronized void finish(TestJvm test, boolean passed, long seconds) throws IOException {
         running.remove(test);
         if (!passed) {
             failed.add(test);

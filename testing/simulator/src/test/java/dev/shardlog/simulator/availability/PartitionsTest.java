@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether writes go on under a partition, and how long they wait when one comes in mid-switch and ends. Times are simulated. */
 @Tag("slow")
+@Tag("longest")
 class PartitionsTest {
     private static final int SEEDS = Integer.getInteger("simulator.partitionSeeds", 6);
 
