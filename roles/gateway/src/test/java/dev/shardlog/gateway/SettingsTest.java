@@ -87,7 +87,7 @@ final class SettingsTest {
                                 "fast",
                                 "retention",
                                 "1s"),
-                        3,
+                        4,
                         List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
