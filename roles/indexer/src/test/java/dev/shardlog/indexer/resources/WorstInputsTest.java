@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the {@link WorstInputs} in a process whose heap holds the indexer, its disk and the log. */
 @Tag("slow")
+@Tag("longest")
 class WorstInputsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * OpenSearch's, and the pages together must be the hits of one large page, in its order.
  */
 @Tag("outside")
+@Tag("longest")
 @ExtendWith(Servers.Shared.class)
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class PagingDifferentialTest {

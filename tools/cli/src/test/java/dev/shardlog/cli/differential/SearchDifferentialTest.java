@@ -28,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Searches a one-shard OpenSearch and a cluster of many shards alike, and expects the same answers. */
 @Tag("outside")
+@Tag("longest")
 @ExtendWith(Servers.Shared.class)
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class SearchDifferentialTest {
