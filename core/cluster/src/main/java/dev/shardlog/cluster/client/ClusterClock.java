@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All nodes read the same members, so they agree. No leader takes part. A source that is silent or missing votes for
  * the last median, so it takes three clocks to move a node's time, however few of them answer.
+ *
+ * <p>A source is read at some moment of a round trip, so the readings give bounds for the median. A node moves its time only to keep
+ * within them. Two nodes thus come to differ by at most their quickest trips to a source, which is less than a write takes.
  */
 public final class ClusterClock {
     /** To any node. */
@@ -53,7 +56,7 @@ public final class ClusterClock {
     /** How long a node that reaches only two clocks, which differ, waits for a third, in a cluster of one or two hosts. */
     private static final Duration TIE_PATIENCE = Duration.ofSeconds(3);
 
-    /** Clocks this close agree. A node whose clock agrees with the median uses its own, which it reads with no delay. */
+    /** Clocks this close agree. */
     private static final long AGREES_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     /** Either of two clocks this close will do: idempotency keys are kept twice this much past their promise. */
@@ -166,6 +169,8 @@ public final class ClusterClock {
     private final class Round {
         private final List<Member> sources;
         private final List<Long> readings = new ArrayList<>();
+        private final List<Long> lowest = new ArrayList<>();
+        private final List<Long> highest = new ArrayList<>();
         private final Map<String, Long> byHost = new HashMap<>();
         private final List<Long> othersTimes = new ArrayList<>();
         private final long hosts;
@@ -186,7 +191,8 @@ public final class ClusterClock {
             for (Member source : sources) {
                 if (source.name().equals(self)) {
                     includesOwn = true;
-                    readings.add(ownOffset());
+                    long beforeNs = loop.nowNs();
+                    note(loop.wallMicros(), beforeNs);
                 } else {
                     ask(source);
                 }
@@ -202,8 +208,7 @@ public final class ClusterClock {
                     times -> {
                         // If this node was paused, the answer can come before the timeout and yet be old.
                         if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
-                            long readAtMicros = (askedNs + (loop.nowNs() - askedNs) / 2) / 1000;
-                            readings.add(times.wallMicros() - readAtMicros);
+                            long readAtMicros = note(times.wallMicros(), askedNs);
                             byHost.putIfAbsent(hostOf(source), readings.getLast());
                             if (times.clusterMicros() != null) {
                                 othersTimes.add(times.clusterMicros() - readAtMicros);
@@ -214,17 +219,35 @@ public final class ClusterClock {
                     silent -> closeOne());
         }
 
+        /** Takes a clock that was read between then and now, and gives the middle of that time. */
+        private long note(long wallMicros, long askedNs) {
+            long nowNs = loop.nowNs();
+            long readAtMicros = (askedNs + (nowNs - askedNs) / 2) / 1000;
+            readings.add(wallMicros - readAtMicros);
+            lowest.add(wallMicros - nowNs / 1000 - 1);
+            highest.add(wallMicros - askedNs / 1000 + 1);
+            return readAtMicros;
+        }
+
+        private void adoptReadings() {
+            long low = medianWith(lowest, offsetMicros);
+            long high = medianWith(highest, offsetMicros);
+            medianMicros = medianWith(readings, medianMicros);
+            boolean isNear = isSet() && allAgree(List.of(offsetMicros, medianMicros));
+            offsetMicros = Math.clamp(isNear ? offsetMicros : ownOffset(), low, high);
+        }
+
         private void closeOne() {
             open--;
             // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
             if (!isSet() && readings.size() >= QUORUM && allAgree(readings)) {
-                adopt(readings);
+                adoptReadings();
             } else if (open == 0
                     && medianMicros == UNSET
                     && (hosts >= QUORUM || (hosts > 1 && !othersTimes.isEmpty()))) {
                 settleByHosts();
             } else if (open == 0 && readings.size() >= QUORUM) {
-                adopt(readings);
+                adoptReadings();
             } else if (open == 0 && !isSet()) {
                 settleForLess();
             }
@@ -262,11 +285,16 @@ public final class ClusterClock {
         }
     }
 
-    private void adopt(List<Long> cast) {
+    private long medianWith(List<Long> cast, long forSilent) {
         List<Long> votes = new ArrayList<>(cast);
         while (medianMicros != UNSET && votes.size() < SOURCES) {
-            votes.add(medianMicros);
+            votes.add(forSilent);
         }
+        return lowerMedian(votes);
+    }
+
+    /** For a first time, which the next round with a quorum makes exact. */
+    private void adopt(List<Long> votes) {
         long median = lowerMedian(votes);
         if (votes.size() >= QUORUM) {
             medianMicros = median;
