@@ -21,6 +21,14 @@ public record Subscription(
         this(generation, indexer, positions, null);
     }
 
+    /** A position below which a shard has been applied, by what the metadata alone knows. */
+    public static long indexed(ClusterState state, int shard) {
+        return state.consumers().values().stream()
+                .filter(Subscription::indexer)
+                .mapToLong(indexer -> indexer.positions().getOrDefault(shard, 0L))
+                .reduce(state.shard(shard).chain().head(), Math::max);
+    }
+
     /** Throws a {@code FORBIDDEN} failure if it belongs to another token. */
     public void checkOwner(String name, @Nullable String token) {
         if (owner != null && !owner.equals(token)) {

@@ -11,6 +11,7 @@ import dev.shardlog.indexer.log.Lag;
 import dev.shardlog.indexer.recovery.Recovery;
 import dev.shardlog.indexer.recovery.ReplayWatch;
 import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.indexer.replica.ReplicaWorkers;
 import dev.shardlog.indexer.replica.SegmentJobs;
 import dev.shardlog.indexer.replica.SegmentScrubber;
 import dev.shardlog.indexer.resources.IndexerContext;
@@ -54,7 +55,7 @@ final class HostedPartition {
     private final IndexerContext around;
     private final Partition partition;
     private final long bufferBytes;
-    private final Replica.Workers workers;
+    private final ReplicaWorkers workers;
     private final Snapshots snapshots;
     private final SnapshotScrubber scrubber;
     private final RefreshWatch refreshes;
@@ -78,7 +79,7 @@ final class HostedPartition {
         this.around = around;
         this.partition = partition;
         this.bufferBytes = bufferBytes;
-        this.workers = new Replica.Workers(
+        this.workers = new ReplicaWorkers(
                 around.loop().worker("apply-" + partition.id()),
                 around.loop().worker("index-" + partition.id()),
                 SegmentJobs.Workers.of(around.loop(), partition.id()));
@@ -233,6 +234,7 @@ final class HostedPartition {
         }
         if (replica != null) {
             replica.rejections().hold().problem().ifPresent(problems::add);
+            replica.proposals().problem().ifPresent(problems::add);
         }
         if (diskTrouble != null) {
             problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);

@@ -12,6 +12,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.indexer.log.AppliedPositions;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.replay.ChangeReplays;
 import dev.shardlog.indexer.replay.Replays;
@@ -187,6 +188,10 @@ public final class Indexer {
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
         served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
+        served.serve(
+                AppliedPositions.Ask.class,
+                asked -> CompletableFuture.completedFuture(new AppliedPositions.Told(
+                        asked.shards().stream().mapToLong(hosted::applied).toArray())));
         served.serve(CommitReplicas.class, asked -> hosted.commit());
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);

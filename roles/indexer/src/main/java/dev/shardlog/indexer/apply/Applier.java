@@ -12,6 +12,7 @@ import dev.shardlog.documents.writes.DoubtLog;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Precedence;
 import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.documents.writes.RejectionLog;
 import dev.shardlog.index.store.IndexScan;
@@ -151,15 +152,15 @@ public final class Applier {
 
     /** Applies as much as the mappings in {@code state} and the store's memory allow, and installs some documents. */
     public Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
-        return apply(state, new Round(works), proposes);
+        return apply(state, new Round(works), proposes ? Precedence.NONE : null);
     }
 
-    /** The same, and answers the round's gets on the way. */
-    public Progress apply(ClusterState state, Round round, boolean proposes) throws IOException {
-        return whole(() -> applyAndShow(state, round, proposes));
+    /** The same, and answers the round's gets on the way. Without an order of writes it proposes nothing. */
+    public Progress apply(ClusterState state, Round round, @Nullable Precedence order) throws IOException {
+        return whole(() -> applyAndShow(state, round, order));
     }
 
-    private Progress applyAndShow(ClusterState state, Round round, boolean proposes) throws IOException {
+    private Progress applyAndShow(ClusterState state, Round round, @Nullable Precedence order) throws IOException {
         Effects effects = new Effects(store.documents(), mappings, state);
         if (ChangeFeed.isOn(state) != (changes != null)) {
             changes = changes == null ? new RecentChanges(store.documents(), mostChangeBytes) : null;
@@ -195,7 +196,7 @@ public final class Applier {
                 continue;
             }
             long before = positions[work.slot()];
-            long next = apply(effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes);
+            long next = apply(effects.of(notes.get(work.slot())), round, work, records, prefetched, order);
             if ((isSpent() || round.hasUsedQuota()) && next < work.slice().next()) {
                 unfinished.keep(work, records);
             }
@@ -309,7 +310,7 @@ public final class Applier {
             Work work,
             List<LogRecord> records,
             boolean prefetched,
-            boolean proposes)
+            @Nullable Precedence order)
             throws IOException {
         int slot = work.slot();
         long from = overtakes ? frontierOf(slot) : positions[slot];
@@ -329,8 +330,8 @@ public final class Applier {
             boolean inTurn = next == positions[slot] && !congestion.yields(record);
             if (!(inTurn && applyInTurn(effects, slot, record)) && !overtake(effects, slot, record)) {
                 waiting = true;
-                if (proposes && (!congestion.isPassing() || mayOvertake(slot))) {
-                    plan(effects, slot, records.subList(i, records.size()));
+                if (order != null && (!congestion.isPassing() || mayOvertake(slot))) {
+                    plan(effects, slot, records.subList(i, records.size()), order);
                 }
                 break;
             }
@@ -344,12 +345,13 @@ public final class Applier {
     }
 
     /** Asks for what the first record waits for. In a pass, other indexes may have skipped writes, which come first in choosing types. */
-    private void plan(Effects.ShardEffects effects, int slot, List<LogRecord> records) throws IOException {
+    private void plan(Effects.ShardEffects effects, int slot, List<LogRecord> records, Precedence order)
+            throws IOException {
         String index = records.getFirst().write().index();
         Predicate<LogRecord> wanted = congestion.isPassing()
                 ? later -> later.write().index().equals(index)
                 : later -> !overtaking.wasEarly(slot, later);
-        effects.plan(records.stream().filter(wanted).toList());
+        effects.plan(records.stream().filter(wanted).toList(), order);
     }
 
     private boolean mayOvertake(int slot) {

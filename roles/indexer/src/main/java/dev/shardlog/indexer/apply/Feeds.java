@@ -186,6 +186,16 @@ public final class Feeds {
         }
     }
 
+    /** Has the slices that stand in another's way read again after it. Their writes may be yielding to one of that slice. */
+    public void giveWay(List<Applier.Work> works, long[] next) {
+        for (Applier.Work work : works) {
+            MemoryQueue.Grant room = feeds.get(work.slot()).room;
+            if (room != null && room.isWaitedFor()) {
+                read(work.slot(), next[work.slot()]);
+            }
+        }
+    }
+
     /** Someone waits for the writes below these floors, which are known to be in the log. */
     public void hurry(long[] applied, long[] floors) {
         for (int slot = 0; slot < floors.length; slot++) {

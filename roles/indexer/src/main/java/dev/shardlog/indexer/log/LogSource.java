@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.log;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
@@ -58,6 +59,11 @@ public interface LogSource {
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
 
+    /** For some of these shards, a position that a replica has applied. It never fails. */
+    default CompletableFuture<Map<Integer, Long>> applied(List<Integer> shards) {
+        return CompletableFuture.completedFuture(Map.of());
+    }
+
     /** A hint that someone waits for a write that is already in the log. */
     default void hurry(int shard) {}
 
@@ -74,6 +80,7 @@ public interface LogSource {
     /** Reads as the indexer with this name, which shares the work with the other copies in its zone. */
     static LogSource of(Loop loop, Network network, Metadata metadata, String name, LogReader reader) {
         RelayedReader tail = new RelayedReader(loop, network, reader, new Relays(loop, metadata, name));
+        AppliedPositions others = new AppliedPositions(loop, new NodeDetours(loop, network, metadata));
         return new LogSource() {
             private final Map<Integer, String> failures = new HashMap<>();
 
@@ -112,6 +119,11 @@ public interface LogSource {
             @Override
             public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
                 return reader.tails(shards);
+            }
+
+            @Override
+            public CompletableFuture<Map<Integer, Long>> applied(List<Integer> shards) {
+                return others.ask(metadata.state(), shards);
             }
 
             @Override

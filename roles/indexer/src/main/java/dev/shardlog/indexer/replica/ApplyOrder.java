@@ -18,7 +18,9 @@ final class ApplyOrder {
 
     /** Overtakes while the metadata does not answer, and in a pass, and then goes back for what was skipped. Call between rounds. */
     void choose(long[] applied, long[] frontier) {
-        passing = passes.isOn(frontier) && !proposals.isStalled();
+        // A pass waits for the reading that its new field needs. If it skipped that write, the costly backlog would
+        // come first.
+        passing = (passes.isOn(frontier) && !proposals.isStalled()) || (passing && proposals.isReading());
         if (isOutdated()) {
             overtakes = !overtakes;
             for (int slot = 0; slot < applied.length; slot++) {

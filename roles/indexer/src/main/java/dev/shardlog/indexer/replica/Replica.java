@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Precedence;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.apply.Applier;
@@ -30,7 +31,6 @@ import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
@@ -43,7 +43,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * An open copy of one partition. Applying has a worker of its own, so a get never waits for a segment. For each shard, neither
@@ -53,9 +52,6 @@ public final class Replica implements LocalCopy {
     /** Each writer's answer comes alone, and a round costs as much as ten writes. So unless someone waits, they begin this far apart. */
     private static final Duration ROUND_GAP = Duration.ofMillis(4);
 
-    /** The workers of a partition, which outlive its replicas. */
-    public record Workers(Worker apply, Worker index, SegmentJobs.Workers jobs) {}
-
     /** Hears, once, that the replica is of no more use, and whether its files are too old to open again. */
     public interface Ending {
         void ended(String reason, boolean tooOld);
@@ -64,7 +60,7 @@ public final class Replica implements LocalCopy {
     private final IndexerContext around;
     private final Loop loop;
     private final Partition partition;
-    private final Workers workers;
+    private final ReplicaWorkers workers;
     private final IndexStore store;
     private final FileGuard guard;
     private final IndexerMemory.Part memory;
@@ -105,7 +101,7 @@ public final class Replica implements LocalCopy {
     public Replica(
             IndexerContext around,
             Partition partition,
-            Workers workers,
+            ReplicaWorkers workers,
             IndexStore store,
             Applier applier,
             long bufferBytes,
@@ -131,7 +127,11 @@ public final class Replica implements LocalCopy {
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
         this.failed = new FailedWrites(around.rejected());
-        this.proposals = new MappingProposals(loop, around.metadata(), applySoon::request);
+        this.proposals = new MappingProposals(
+                loop,
+                around.metadata(),
+                () -> new ClaimScan(around, this, workers.apply(), bufferBytes),
+                applySoon::request);
         this.memory = around.memory().partOf(store, bufferBytes);
         this.jobs = new SegmentJobs(around, this, applier, workers.jobs(), memory, bufferBytes);
         this.feeds = new Feeds(
@@ -197,7 +197,7 @@ public final class Replica implements LocalCopy {
         ClusterState state = around.metadata().state();
         boolean outOfTurn = order.overtakes();
         boolean passing = order.isPassing();
-        boolean proposes = !proposals.isUnderWay();
+        Precedence precedence = proposals.precedence();
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
         Round round = gets.beginRound(works);
         step(
@@ -205,7 +205,7 @@ public final class Replica implements LocalCopy {
                 () -> applier.limitPending(mostPending)
                         .overtaking(outOfTurn)
                         .passing(passing)
-                        .apply(state, round, proposes),
+                        .apply(state, round, precedence),
                 progress -> {
                     gets.endRound();
                     applying = false;
@@ -231,8 +231,8 @@ public final class Replica implements LocalCopy {
                     }
                     indexing.update();
                     jobs.update(standing);
-                    if (progress.proposal() != null) {
-                        proposals.commit(progress.proposal(), state.version());
+                    if (proposals.follow(progress.proposal(), state.version())) {
+                        feeds.giveWay(works, unread());
                     }
                     // Shards that wait for a mapping are tried again when it is settled, or when others have work.
                     if (moved || installing || !progress.waiting() || !proposals.isUnderWay()) {
@@ -367,6 +367,10 @@ public final class Replica implements LocalCopy {
         return onceApplied(floors, Names.nameOf(scope)::equals, () -> applier.scan(scope));
     }
 
+    public MappingProposals proposals() {
+        return proposals;
+    }
+
     public RejectionReader rejections() {
         return rejections;
     }
@@ -452,13 +456,7 @@ public final class Replica implements LocalCopy {
         waiters.check(true);
         return workers.apply()
                 .run(done(store::close))
-                .thenCompose(down -> Futures.all(Stream.of(
-                                List.of(workers.index()),
-                                workers.jobs().refresh(),
-                                workers.jobs().merge())
-                        .flatMap(List::stream)
-                        .map(worker -> worker.run(() -> Done.DONE))
-                        .toList()))
+                .thenCompose(down -> workers.drained())
                 .thenCompose(idle -> around.exchange().drained())
                 .thenApply(idle -> Done.DONE);
     }

@@ -72,9 +72,8 @@ class GetsInRoundsTest {
 
     @Test
     void aReplicaShowsABacklogInStepsThoughNoGetWaits() throws IOException {
-        long[] first = applier.apply(rig.state, new Round(works(), true), false).positions();
-        long[] second =
-                applier.apply(rig.state, new Round(works(), true), false).positions();
+        long[] first = applier.apply(rig.state, new Round(works(), true), null).positions();
+        long[] second = applier.apply(rig.state, new Round(works(), true), null).positions();
 
         assertThat(first).containsExactly(WRITES, 112, 0, 0);
         assertThat(second).containsExactly(WRITES, 112, WRITES, 112);
@@ -150,7 +149,7 @@ class GetsInRoundsTest {
     private long[] round(Get... gets) throws IOException {
         Round round = new Round(works());
         Arrays.stream(gets).forEach(round::offer);
-        return applier.apply(rig.state, round, false).positions();
+        return applier.apply(rig.state, round, null).positions();
     }
 
     private static List<LogRecord> page(int slot) {

@@ -118,6 +118,11 @@ public final class Growth {
         }
     }
 
+    /** How much of the cluster's {@link Capacity} a new field takes. */
+    public static long weightOf(String scope, String path, Field field) {
+        return IndexHeader.weightOf(Mappings.fieldPrefix(scope) + path, StoredField.encode(field));
+    }
+
     /** The index that an earlier call has opened, if any. */
     public @Nullable Index opened(String scope) {
         return indexes.get(scope);

@@ -426,8 +426,8 @@ public final class Effects {
          * Gathers what the first of these records waits for, and what the others are sure to need, so that one commit
          * serves many writes.
          */
-        public void plan(List<LogRecord> records) throws IOException {
-            Proposal all = proposal != null ? proposal : new Proposal(state);
+        public void plan(List<LogRecord> records, Precedence precedence) throws IOException {
+            Proposal all = proposal != null ? proposal : new Proposal(state, precedence);
             proposal = all;
             if (records.getFirst().write().op() == Op.DROP) {
                 all.wantEnd(records.getFirst());
@@ -452,9 +452,10 @@ public final class Effects {
                 if (mapping == null && ofIndexes.asOf(record.position()) != Shortages.NONE) {
                     continue;
                 }
+                Precedence.Waiting waiting = new Precedence.Waiting(notes.shard(), record, records.getLast());
                 Shortages.Kind kind;
                 if (record.position() == from && unmapped != null) {
-                    kind = all.want(scope, mapping, unmapped, record.rules(), Proposal.Place.FIRST);
+                    kind = all.want(scope, mapping, unmapped, waiting, Proposal.Place.FIRST);
                 } else {
                     boolean mayGrow = write.op() != Op.DELETE && ofFields.asOf(record.position()) == Shortages.NONE;
                     Proposal.Place place =
@@ -462,7 +463,7 @@ public final class Effects {
                     byte[] doc = place == Proposal.Place.SURE
                             ? Conditions.wholeDocument(write, Conditions.of(write))
                             : write.doc();
-                    kind = all.want(scope, mapping, mayGrow ? doc : null, record.rules(), place);
+                    kind = all.want(scope, mapping, mayGrow ? doc : null, waiting, place);
                 }
                 if (kind != null && record.position() == from) {
                     lacking.add(kind);

@@ -2,24 +2,24 @@ package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 
 /** The fields that a write could make or widen, for one who does not know the document that it will meet. */
 public final class PossibleFields {
     private PossibleFields() {}
 
-    /** Throws if the write does not fit the mapping by itself. It may apply all the same, since an add is judged by its sums. */
-    public static Set<String> of(Mapping mapping, LogRecord record) {
+    /** A path may come with several types. Throws if the write does not fit the mapping by itself. It may apply all the same, since an add is judged by its sums. */
+    public static List<Map.Entry<String, Field>> of(Mapping mapping, LogRecord record) {
         Write write = record.write();
         if (!write.op().isForDocument() || write.op() == Op.DELETE) {
-            return Set.of();
+            return List.of();
         }
         List<byte[]> documents = new ArrayList<>();
         if (write.op().isNested()) {
@@ -34,7 +34,8 @@ public final class PossibleFields {
                     new PathEditor(new JsonObject("{}".getBytes(UTF_8))).set(JsonObject.checked(documents.getFirst())));
         }
         return documents.stream()
-                .flatMap(doc -> DocumentWalker.check(mapping, doc, record.rules()).keySet().stream())
-                .collect(Collectors.toSet());
+                .distinct()
+                .flatMap(doc -> DocumentWalker.check(mapping, doc, record.rules()).entrySet().stream())
+                .toList();
     }
 }

@@ -35,25 +35,27 @@ final class Proposal {
 
     private final ClusterState state;
     private final Growth growth;
+    private final Precedence precedence;
 
     /** The indexes whose next field only a write's turn can show. No later write may choose a type before it. */
     private final Set<String> undecided = new HashSet<>();
 
     private Command.@Nullable Put deletion;
 
-    Proposal(ClusterState state) {
+    Proposal(ClusterState state, Precedence precedence) {
+        this.precedence = precedence;
         this.state = state;
         this.growth = new Growth(state);
     }
 
     /**
      * Adds the index, if {@code mapping} is null, and the fields of {@code json}, if that is not. What only this command has
-     * no room for is left for the next.
+     * no room for, or what yields to an earlier write, is left for the next.
      *
      * @return what the cluster has no room for, if anything
      */
     Shortages.@Nullable Kind want(
-            String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules, Place place) {
+            String scope, @Nullable Mapping mapping, byte @Nullable [] json, Precedence.Waiting write, Place place) {
         if (growth.isLarge()) {
             return null;
         }
@@ -66,7 +68,7 @@ final class Proposal {
         }
         Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope))
                 ? Map.of()
-                : missing(index.mapping(), json, rules);
+                : missing(index.mapping(), json, write.record().rules());
         if (place == Place.UNSURE) {
             if (index.mapping().growsBy(missing)) {
                 undecided.add(scope);
@@ -75,6 +77,9 @@ final class Proposal {
         }
         if (index.mapping().growsBy(missing) && growth.after().lacks(Shortages.Kind.FIELDS)) {
             return ifLacking(Shortages.Kind.FIELDS);
+        }
+        if (index.mapping().growsBy(missing) && !precedence.allows(write, index.mapping(), missing, growth.after())) {
+            return null;
         }
         for (Map.Entry<String, Field> field : missing.entrySet()) {
             if (!growth.isLarge()) {

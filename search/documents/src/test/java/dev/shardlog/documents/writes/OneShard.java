@@ -58,7 +58,7 @@ final class OneShard implements Documents {
                 outcomes.add(outcome);
                 continue;
             }
-            shard.plan(page.subList(outcomes.size(), page.size()));
+            shard.plan(page.subList(outcomes.size(), page.size()), Precedence.NONE);
             Command.Put proposal = effects.proposal();
             Invariants.require(Wire.encode(proposal).length < MetadataProtocol.MAX_PATCH_BYTES, "a command fits");
             state = state.apply(proposal);

@@ -14,6 +14,7 @@ import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Precedence;
 import dev.shardlog.documents.writes.StoredDocument;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
@@ -69,7 +70,7 @@ final class History implements Documents {
                 outcomes.get(shard).add(outcome);
                 return;
             }
-            ofShard.plan(List.of(record));
+            ofShard.plan(List.of(record), Precedence.NONE);
             state = state.apply(effects.proposal());
         }
     }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -61,7 +62,9 @@ final class EarlierWrites {
         return await(mapping.name(), record -> {
             Set<String> made;
             try {
-                made = PossibleFields.of(mapping, record);
+                made = PossibleFields.of(mapping, record).stream()
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet());
             } catch (Failure | JacksonException misfit) {
                 // Only a replica can tell.
                 return true;
@@ -107,10 +110,7 @@ final class EarlierWrites {
         }
 
         private long covered(int shard) {
-            return state.consumers().values().stream()
-                    .filter(Subscription::indexer)
-                    .mapToLong(indexer -> indexer.positions().getOrDefault(shard, 0L))
-                    .reduce(state.shard(shard).chain().head(), Math::max);
+            return Subscription.indexed(state, shard);
         }
 
         private CompletableFuture<Boolean> read(int shard, long from) {

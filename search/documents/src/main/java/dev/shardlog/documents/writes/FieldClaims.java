@@ -1,0 +1,246 @@
+package dev.shardlog.documents.writes;
+
+import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Growth;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.runtime.Failure;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The new fields that unapplied writes may make. A write yields to an earlier one that may give one of its fields another type, or may
+ * need its room. Writes that agree yield to nothing. The earliest write of all never yields, so no two can wait for each other.
+ */
+public final class FieldClaims {
+    /** The order of writes across shards. A write is dated after it is sent, and before it is acknowledged. */
+    public record Place(long timestamp, int shard, long position) implements Comparable<Place> {
+        private static final Comparator<Place> ORDER = Comparator.comparingLong(Place::timestamp)
+                .thenComparingInt(Place::shard)
+                .thenComparingLong(Place::position);
+
+        public static Place of(int shard, LogRecord record) {
+            return new Place(record.timestamp(), shard, record.position());
+        }
+
+        @Override
+        public int compareTo(Place other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    /** What {@link #forgetSettled} has found. */
+    public enum Change {
+        NONE,
+        SOME,
+        /** Only the earliest claim of each kind is kept, and one has ended unmet. All are forgotten, and the log has to be read again. */
+        ALL
+    }
+
+    private static final int CLAIM_BYTES = 400;
+
+    /** One index's claims. */
+    private static final class Index {
+        /** By path and type, the earliest. */
+        final Map<String, Map<Field, Place>> paths = new HashMap<>();
+
+        /** The earliest patch whose fields only its document can show. */
+        @Nullable
+        Place unknown;
+
+        /** By place, how many paths are claimed up to there. */
+        final NavigableMap<Place, Long> counts = new TreeMap<>();
+
+        Stream<Place> places() {
+            return Stream.concat(
+                    Stream.ofNullable(unknown), paths.values().stream().flatMap(types -> types.values().stream()));
+        }
+
+        void forEachPath(BiConsumer<String, Map.Entry<Field, Place>> earliest) {
+            paths.forEach((path, types) -> earliest.accept(
+                    path,
+                    types.entrySet().stream().min(Map.Entry.comparingByValue()).orElseThrow()));
+        }
+    }
+
+    private final long mostBytes;
+    private final Map<String, Index> indexes = new HashMap<>();
+
+    /** By place, the weight of the fields that all indexes claim up to there. */
+    private final NavigableMap<Place, Long> weights = new TreeMap<>();
+
+    private boolean summed;
+    private long bytes;
+
+    /** The claims from here on found no room, so all later writes yield. */
+    private @Nullable Place horizon;
+
+    public FieldClaims(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    /** Takes the claims of a write to this index, in any order. */
+    public void note(Mapping mapping, int shard, LogRecord record) {
+        Place place = Place.of(shard, record);
+        if (horizon != null && place.compareTo(horizon) >= 0) {
+            return;
+        }
+        Index index = indexes.computeIfAbsent(mapping.index(), scope -> new Index());
+        try {
+            PossibleFields.of(mapping, record).stream()
+                    .filter(field -> !mapping.fields().containsKey(field.getKey()))
+                    .forEach(field -> claim(index, field.getKey(), kindOf(field.getValue()), place));
+        } catch (Failure | JacksonException misfit) {
+            if (record.write().op() != Op.UPSERT) {
+                index.unknown = index.unknown == null ? place : earlier(index.unknown, place);
+            }
+        }
+        while (bytes > mostBytes) {
+            dropLaterHalf();
+        }
+    }
+
+    private void claim(Index index, String path, Field field, Place place) {
+        Map<Field, Place> types = index.paths.computeIfAbsent(path, first -> HashMap.newHashMap(1));
+        bytes += types.containsKey(field) ? 0 : bytesOf(path);
+        types.merge(field, place, FieldClaims::earlier);
+        summed = false;
+    }
+
+    /** A dynamic number ends up the same whichever value comes first. */
+    private static Field kindOf(Field field) {
+        return field.equals(Field.DYNAMIC_DOUBLE) ? Field.DYNAMIC_LONG : field;
+    }
+
+    private static Place earlier(Place one, Place other) {
+        return one.compareTo(other) <= 0 ? one : other;
+    }
+
+    private static long bytesOf(String path) {
+        return CLAIM_BYTES + 2L * path.length();
+    }
+
+    private void dropLaterHalf() {
+        List<Place> places =
+                indexes.values().stream().flatMap(Index::places).sorted().toList();
+        Place middle = places.get(places.size() / 2);
+        horizon = middle;
+        for (Index index : indexes.values()) {
+            index.paths.values().forEach(types -> types.values().removeIf(place -> place.compareTo(middle) >= 0));
+            index.paths.values().removeIf(Map::isEmpty);
+            index.unknown = ifBefore(index.unknown, middle);
+        }
+        recount();
+    }
+
+    private void recount() {
+        summed = false;
+        bytes = indexes.values().stream()
+                .flatMap(index -> index.paths.entrySet().stream())
+                .mapToLong(path -> path.getValue().size() * bytesOf(path.getKey()))
+                .sum();
+    }
+
+    /**
+     * Forgets the claims to fields that these mappings have, and those of writes that have been applied.
+     *
+     * @param applied by shard, a position that some replica has reached
+     */
+    public Change forgetSettled(List<Mapping> mappings, IntToLongFunction applied) {
+        boolean met = false;
+        for (Mapping mapping : mappings) {
+            Index index = indexes.get(mapping.index());
+            met |= index != null && index.paths.keySet().removeIf(mapping.fields()::containsKey);
+        }
+        if ((met && horizon != null)
+                || Stream.concat(
+                                Stream.ofNullable(horizon),
+                                indexes.values().stream().flatMap(Index::places))
+                        .anyMatch(place -> place.position() < applied.applyAsLong(place.shard()))) {
+            clear();
+            return Change.ALL;
+        }
+        if (met) {
+            recount();
+        }
+        return met ? Change.SOME : Change.NONE;
+    }
+
+    public void clear() {
+        indexes.clear();
+        weights.clear();
+        horizon = null;
+        recount();
+    }
+
+    /** An earlier write to which this one yields, if there is any. The other parameters are those of {@link Precedence#allows}. */
+    public @Nullable Place obstacle(Place place, Mapping mapping, Map<String, Field> missing, Capacity taken) {
+        sum();
+        Index index = indexes.getOrDefault(mapping.index(), new Index());
+        Stream<Place> rivals = missing.entrySet().stream()
+                .filter(field -> !mapping.fields().containsKey(field.getKey()))
+                .flatMap(field -> index.paths.getOrDefault(field.getKey(), Map.of()).entrySet().stream()
+                        .filter(claim -> !claim.getKey().equals(kindOf(field.getValue())))
+                        .map(Map.Entry::getValue));
+        long weight = missing.entrySet().stream()
+                .mapToLong(field -> Growth.weightOf(mapping.index(), field.getKey(), field.getValue()))
+                .sum();
+        Stream<Place> others = Stream.of(
+                        horizon,
+                        index.unknown,
+                        ifOver(
+                                index.counts,
+                                place,
+                                Mapping.MAX_FIELDS - mapping.fields().size() - missing.size()),
+                        ifOver(weights, place, Capacity.MAX_FIELDS - 1 - taken.fields() - weight))
+                .filter(Objects::nonNull);
+        return ifBefore(Stream.concat(rivals, others).min(Place::compareTo).orElse(null), place);
+    }
+
+    private static @Nullable Place ifBefore(@Nullable Place claim, Place place) {
+        return claim != null && claim.compareTo(place) < 0 ? claim : null;
+    }
+
+    /** The first claim, if those before a place need more than this room. */
+    private static @Nullable Place ifOver(NavigableMap<Place, Long> totals, Place place, long room) {
+        Map.Entry<Place, Long> before = totals.lowerEntry(place);
+        return before != null && before.getValue() > room ? totals.firstKey() : null;
+    }
+
+    private void sum() {
+        if (summed) {
+            return;
+        }
+        summed = true;
+        weights.clear();
+        indexes.forEach((scope, index) -> {
+            index.counts.clear();
+            index.forEachPath((path, claim) -> {
+                index.counts.merge(claim.getValue(), 1L, Long::sum);
+                weights.merge(claim.getValue(), Growth.weightOf(scope, path, claim.getKey()), Long::sum);
+            });
+            accumulate(index.counts);
+        });
+        accumulate(weights);
+    }
+
+    private static void accumulate(NavigableMap<Place, Long> amounts) {
+        long total = 0;
+        for (Map.Entry<Place, Long> amount : amounts.entrySet()) {
+            total += amount.getValue();
+            amount.setValue(total);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.shardlog.simulator.documents;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.simulator.Clients;
+import dev.shardlog.simulator.Http;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A write with a new field is sent after another has been acknowledged, in another shard or partition. */
+@Tag("slow")
+class FieldOrderTest {
+    private static final int SHARDS = 4;
+    private static final int PAIRS = 24;
+
+    private final World world = new World(1);
+    private final SimCluster cluster =
+            new SimCluster(world, new SimCluster.Shape(SHARDS, 3, 1, 2, 3, 1, 4, Duration.ofDays(1)), BROKERS);
+    private final Http http = new Http(cluster, "admin");
+    private Producer producer;
+    private int ids;
+
+    @BeforeEach
+    void twoPartitions() {
+        cluster.awaitGreen();
+        http.await("PUT /_log/settings", "{\"partitions\":\"2\"}");
+        world.runUntil(
+                Duration.ofMinutes(2),
+                "two partitions",
+                () -> partitions().size() == 2 && !cluster.state().layout().isChanging());
+        cluster.awaitGreen();
+        http.await("PUT /shop", "");
+        SimNode app = world.start("app");
+        producer = new Producer(app, new Clients(cluster).router(app), ProducerOptions.DEFAULT);
+    }
+
+    @Test
+    void theEarlierWriteChoosesTheType() {
+        sendPairs();
+        assertEarlierTypes();
+    }
+
+    @Test
+    void alsoWhileTheIndexersArePaused() {
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    void alsoWhenAWritersClockIsALittleWrong() {
+        cluster.skewClock("writer-1", Duration.ofMillis(600));
+        world.runFor(Duration.ofSeconds(5));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    void patchesThatCrossBetweenPartitionsDoNotWaitForEachOther() {
+        List<String> known = IntStream.range(0, SHARDS).mapToObj(this::idIn).toList();
+        known.forEach(id -> send(Write.upsert("shop", id, "{}")));
+        whilePaused(cluster.names(Role.INDEXER), () -> {
+            for (int n = 0; n < PAIRS; n++) {
+                send(Write.set("shop", known.get(n % SHARDS), sized(n, "\"XL\"")));
+                send(Write.set("shop", known.get(laterShard(n)), sized(n, "42")));
+            }
+        });
+        assertThat(count()).isEqualTo(SHARDS);
+        IntStream.range(0, PAIRS).forEach(n -> assertThat(typeOf("size" + n)).isEqualTo("text"));
+    }
+
+    @Test
+    void anEarlierWriteThatIsRejectedChoosesNothing() {
+        whilePaused(partitions().getFirst().replicas(), () -> {
+            send(Write.set("shop", idIn(shardOf(0)), sized(0, "\"XL\"")));
+            send(Write.upsert("shop", idIn(shardOf(1)), sized(0, "42")));
+        });
+        assertThat(count()).isOne();
+        assertThat(typeOf("size0")).isEqualTo("long");
+    }
+
+    @Test
+    void aPartitionThatIsAwayHoldsUpNoWriteThatAgreesWithItsOwn() {
+        List<String> away = partitions().getFirst().replicas();
+        assertThat(partitions().getLast().replicas()).doesNotContainAnyElementsOf(away);
+        whilePaused(away, () -> {
+            send(Write.upsert("shop", idIn(shardOf(0)), "{\"size0\":\"XL\",\"colour\":\"red\"}"));
+            send(Write.upsert("shop", idIn(shardOf(1)), sized(0, "42")));
+            String behind = idIn(shardOf(1));
+            send(Write.upsert("shop", behind, "{}"));
+            String agrees = idIn(partitions().getLast().shards().getLast());
+            send(Write.upsert("shop", agrees, "{\"colour\":\"blue\",\"brand\":\"x\"}"));
+            world.runFor(Duration.ofSeconds(7));
+            assertThat(read("/shop/_doc/" + agrees).at("/found").asBoolean()).isTrue();
+            assertThat(read("/shop/_doc/" + behind).at("/found").asBoolean()).isTrue();
+            assertThat(typeOf("size0")).isEmpty();
+            assertThat(cluster.condition(partitions().getLast().replicas().getFirst())
+                            .problems())
+                    .anyMatch(problem -> problem.contains("earlier write at position"));
+        });
+        assertThat(count()).isEqualTo(4);
+        assertThat(typeOf("size0")).isEqualTo("text");
+    }
+
+    @Test
+    void theLastFieldOfAnIndexGoesToTheEarlierWrite() {
+        String all = IntStream.range(1, Mapping.MAX_FIELDS)
+                .mapToObj(n -> "\"f" + n + "\":{\"type\":\"long\"}")
+                .collect(Collectors.joining(","));
+        http.await("PUT /shop/_mapping", "{\"properties\":{" + all + "}}");
+        whilePaused(partitions().getFirst().replicas(), () -> {
+            send(Write.upsert("shop", idIn(shardOf(0)), sized(0, "1")));
+            send(Write.upsert("shop", idIn(shardOf(1)), sized(1, "1")));
+        });
+        assertThat(count()).isOne();
+        assertThat(typeOf("size0")).isEqualTo("long");
+    }
+
+    /** Text takes a number too, and a number its digits, so no write is rejected if the earlier one chooses. */
+    private void sendPairs() {
+        for (int n = 0; n < PAIRS; n++) {
+            send(Write.upsert("shop", idIn(n % SHARDS), sized(n, n % 5 == 0 ? "7" : "\"XL\"")));
+            send(Write.upsert("shop", idIn(laterShard(n)), sized(n, n % 5 == 0 ? "\"42\"" : "42")));
+        }
+    }
+
+    private void assertEarlierTypes() {
+        assertThat(count()).isEqualTo(2 * PAIRS);
+        IntStream.range(0, PAIRS).forEach(n -> assertThat(typeOf("size" + n)).isEqualTo(n % 5 == 0 ? "long" : "text"));
+    }
+
+    private void whilePaused(List<String> indexers, Runnable writes) {
+        indexers.forEach(name -> cluster.node(name).pause());
+        writes.run();
+        world.runFor(Duration.ofSeconds(2));
+        indexers.forEach(name -> cluster.node(name).resume());
+    }
+
+    private static int laterShard(int pair) {
+        return (pair + 1 + pair / SHARDS % (SHARDS - 1)) % SHARDS;
+    }
+
+    private static String sized(int n, String value) {
+        return "{\"size" + n + "\":" + value + "}";
+    }
+
+    private List<Partition> partitions() {
+        return cluster.state().layout().partitions();
+    }
+
+    private int shardOf(int partition) {
+        return partitions().get(partition).shards().getFirst();
+    }
+
+    private String idIn(int shard) {
+        do {
+            ids++;
+        } while (Write.shardOf("shop", "d" + ids, SHARDS) != shard);
+        return "d" + ids;
+    }
+
+    private void send(Write write) {
+        world.await(producer.append(List.of(write)));
+    }
+
+    private int count() {
+        http.await("POST /shop/_refresh", "");
+        return http.await("GET /shop/_count", "").at("/count").asInt();
+    }
+
+    /** From a gateway that is never paused. */
+    private JsonNode read(String path) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo("writer-1", "GET " + path, "", null, answer::complete);
+        assertThat(world.await(answer).status()).isEqualTo(200);
+        return answer.join().json();
+    }
+
+    private String typeOf(String field) {
+        JsonNode type = read("/shop/_mapping").at("/shop/mappings/properties/" + field + "/type");
+        return type.asString("");
+    }
+}
