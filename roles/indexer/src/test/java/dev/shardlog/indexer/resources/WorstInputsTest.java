@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the {@link WorstInputs} in a process whose heap holds the indexer, its disk and the log. */
 @Tag("slow")
 @Tag("longest")
+@Execution(ExecutionMode.CONCURRENT)
 class WorstInputsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
