@@ -25,6 +25,9 @@ public final class Lag {
     /** Longer than any change of writer or of backend keeps a reader waiting. */
     private static final Duration CUT_OFF = Duration.ofSeconds(10);
 
+    /** It only keeps a wild date from overflowing a sum. */
+    private static final Duration LONGEST_SUSPENSION = Duration.ofDays(365);
+
     private final Loop loop;
     private final LogSource log;
     private final List<Integer> shards;
@@ -50,6 +53,10 @@ public final class Lag {
     private boolean recovering = true;
 
     private long updatedNs;
+    private long updatedWallMicros;
+
+    /** Whether a pause has ended a probe since the tails that it last reached. The present probe says nothing of that time. */
+    private boolean interrupted;
 
     /** Whether the node has stood still since the tails that it last reached were asked for. */
     private boolean woken;
@@ -83,6 +90,7 @@ public final class Lag {
         this.probedNs = loop.nowNs();
         this.reachedProbeNs = probedNs;
         this.updatedNs = probedNs;
+        this.updatedWallMicros = loop.wallMicros();
         this.askedAllNs = probedNs;
         this.fed = new long[shards.size()];
         this.fedAwakeNs = new long[shards.size()];
@@ -90,14 +98,18 @@ public final class Lag {
     }
 
     public void update(long[] searchable) {
-        if (loop.hasElapsed(updatedNs, TOLERATED)) {
+        long suspendedNs = suspendedNs();
+        if (suspendedNs > 0 || loop.hasElapsed(updatedNs, TOLERATED)) {
+            reachedProbeNs -= suspendedNs;
+            interrupted = true;
             beginFault(isInBacklogAt(updatedNs));
             starved.set(0, shards.size());
             woken = true;
-            lastMillis = faultInBacklog ? millis() : lastMillis;
+            lastMillis = faultInBacklog ? measuredMillis() : lastMillis;
             probe();
         }
         updatedNs = loop.nowNs();
+        updatedWallMicros = loop.wallMicros();
         if (probing && tails.size() == shards.size()) {
             long[] wanted = shards.stream().mapToLong(tails::get).toArray();
             probing = !Positions.reach(searchable, wanted);
@@ -105,6 +117,7 @@ public final class Lag {
                 caughtUp = true;
                 reachedProbeNs = probedNs;
                 woken = false;
+                interrupted = false;
                 cutOff = cutOffInProbe;
                 lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
                 recovering &= lastMillis > TOLERATED.toMillis() / 2;
@@ -202,7 +215,17 @@ public final class Lag {
 
     /** Whether the node has been paused for long, and some write that was acknowledged meanwhile may not be searchable yet. */
     public boolean hasSlept() {
-        return woken || loop.hasElapsed(updatedNs, TOLERATED);
+        return woken || loop.hasElapsed(updatedNs, TOLERATED) || suspendedNs() > 0;
+    }
+
+    /**
+     * For how long the machine may have been suspended since the last update. That stops the monotonic clock too, so only the date
+     * shows it. A date that has merely leapt costs one probe.
+     */
+    private long suspendedNs() {
+        long gainedMicros = loop.wallMicros() - updatedWallMicros - (loop.nowNs() - updatedNs) / 1000;
+        long gainedNs = Math.min(TimeUnit.MICROSECONDS.toNanos(gainedMicros), LONGEST_SUSPENSION.toNanos());
+        return gainedNs > PROBE_PERIOD.toNanos() ? gainedNs : 0;
     }
 
     /** Whether every write that was acknowledged before the replica opened is searchable. */
@@ -215,7 +238,7 @@ public final class Lag {
     }
 
     public boolean isLagging() {
-        return !settled || hasSlept() || cutOff || millis() > TOLERATED.toMillis();
+        return !settled || hasSlept() || cutOff || measuredMillis() > TOLERATED.toMillis();
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */
@@ -228,14 +251,19 @@ public final class Lag {
         return isLagging() || isBehind() || lastMillis > TOLERATED.toMillis() / 2;
     }
 
-    /** How long the last probe took, or the present one has taken if that is longer. */
+    /** How far it is behind. After a pause, that counts from the last tails that it reached. */
     public long millis() {
+        return interrupted || hasSlept() ? stalenessMillis() : measuredMillis();
+    }
+
+    /** How long the last probe took, or the present one has taken if that is longer. */
+    private long measuredMillis() {
         return Math.max(lastMillis, probeMillis());
     }
 
     /** Once it {@linkplain #hasCaughtUp has caught up}: every write that was acknowledged this long ago is searchable. */
     public long stalenessMillis() {
-        return Math.ceilDiv(loop.nowNs() - reachedProbeNs, 1_000_000);
+        return Math.ceilDiv(loop.nowNs() - reachedProbeNs + suspendedNs(), 1_000_000);
     }
 
     private long probeMillis() {

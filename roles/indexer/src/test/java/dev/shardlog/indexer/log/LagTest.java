@@ -3,6 +3,7 @@ package dev.shardlog.indexer.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
@@ -11,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard, which gets a write each millisecond. */
 class LagTest implements LogSource {
     private final World world = new World(1);
-    private final Lag lag = new Lag(world.start("indexer"), this, List.of(0));
+    private final SimNode node = world.start("indexer");
+    private final Lag lag = new Lag(node, this, List.of(0));
     private long tail = 20_000;
     private long searchable;
     private boolean confirmed = true;
@@ -76,6 +79,33 @@ class LagTest implements LogSource {
         step(1000);
         step(1000);
         assertThat(lag.hasSlept()).isFalse();
+    }
+
+    /** A machine that is suspended also stops its monotonic clock, so only the date shows that. */
+    @ParameterizedTest(name = "suspended: {0}")
+    @ValueSource(booleans = {false, true})
+    void aPauseCountsAsLagUntilItsWritesAreSearchable(boolean suspended) {
+        step(1000);
+        step(1000);
+        Duration pause = Duration.ofMinutes(21);
+        if (suspended) {
+            node.skewClock(pause);
+        } else {
+            world.runFor(pause);
+        }
+        tail += pause.toMillis();
+
+        for (int steps = 0; steps < 10; steps++) {
+            assertThat(lag.hasSlept()).isTrue();
+            assertThat(lag.stalenessMillis()).isGreaterThanOrEqualTo(pause.toMillis());
+            assertThat(lag.millis()).isBetween(pause.toMillis(), pause.toMillis() + 2000);
+            step(2);
+        }
+        for (int steps = 0; steps < 30; steps++) {
+            step(10_000);
+        }
+        assertThat(lag.millis()).isLessThan(1000);
+        assertThat(lag.stalenessMillis()).isLessThan(1500);
     }
 
     @ParameterizedTest(name = "tails: {0}, records: {1}, a writer: {2}")
