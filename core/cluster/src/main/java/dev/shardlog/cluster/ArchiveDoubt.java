@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Marks a state that may be older than the archive in the bucket. Members that have all restarted cannot rule that out, since their
+ * Marks a state that may be older than the archive in the bucket. Members of which most have restarted cannot rule that out, since their
  * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared, or the
  * bucket has stayed away.
  */
@@ -24,13 +24,18 @@ public final class ArchiveDoubt {
     public static Optional<String> reason(ClusterState state) {
         return since(state) == 0
                 ? Optional.empty()
-                : Optional.of("every metadata member has restarted, so no writer or indexer joins until the metadata"
+                : Optional.of("most metadata members have restarted, so no writer or indexer joins until the metadata"
                         + " has been compared with its archive in the bucket, or after 'declare-lost' of "
                         + String.join(", ", readers(state)));
     }
 
+    /** Whether some node could compare. That the state knows of no archive proves nothing, since it may be from before the first object. */
+    public static boolean canBeSettled(ClusterState state) {
+        return !readers(state).isEmpty();
+    }
+
     static void raise(Draft draft) {
-        if (ArchiveState.isKept(draft.before) && !readers(draft.before).isEmpty()) {
+        if (canBeSettled(draft.before)) {
             draft.values().put(KEY, new Stored(draft.version(), new byte[0]));
         }
     }

@@ -3,7 +3,7 @@ package dev.shardlog.metadata;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ArchiveCommand;
-import dev.shardlog.cluster.ArchiveState;
+import dev.shardlog.cluster.ArchiveDoubt;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Testimony;
@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -61,12 +62,13 @@ final class Consensus {
     private final Machine machine;
     private final RaftNode node;
     private final long versionAtGate;
-    private final boolean coldStart;
+    private final Restarts restarts;
 
     /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
     private ReplicatedState ahead = ReplicatedState.EMPTY;
 
     private int aheadTerm;
+    private int doubtedTerm;
     private @Nullable Address leader;
     private boolean closed;
 
@@ -80,10 +82,10 @@ final class Consensus {
             Feed feed,
             Transfers transfers,
             MetadataTuning tuning,
-            boolean coldStart,
+            Set<Address> restarted,
             Runnable differs) {
         this.versionAtGate = store.image().latest().version();
-        this.coldStart = coldStart;
+        this.restarts = new Restarts(seat.members().size(), restarted, versionAtGate);
         this.self = seat.self();
         this.run = runs.own();
         this.store = store;
@@ -219,17 +221,29 @@ final class Consensus {
         if (dispute != null) {
             return failedFuture(Failure.retryable(self + " waits for " + Witnesses.newerDisk(dispute)));
         }
-        if (coldStart && ahead.state().version() <= versionAtGate && ArchiveState.isKept(ahead.state())) {
+        if (restarts.putInDoubt(ahead.state().version())
+                && doubtedTerm != aheadTerm
+                && ArchiveDoubt.canBeSettled(ahead.state())) {
             CompletableFuture<Optional<Refusal>> doubted = append(new ArchiveCommand.Doubt(), null);
             if (doubted.isCompletedExceptionally()) {
                 return doubted;
             }
+            doubtedTerm = aheadTerm;
             loop.detach(doubted);
         }
         return append(command, stamp);
     }
 
-    /** Whether the store has made a change since this member's gate. After a cold start, the first is the {@link ArchiveCommand.Doubt}. */
+    /** Another member is at its gate, with this version on its disk. */
+    void noteRestart(Address member, long stored) {
+        long applied = feed.state().version();
+        long toCome = store.entriesAfter(machine.applied).stream()
+                .filter(entry -> entry.decision().patch() != null)
+                .count();
+        restarts.note(member, stored, applied, applied + toCome);
+    }
+
+    /** Whether the store has made a change since this member's gate. After most {@link Restarts}, the first is the doubt. */
     boolean isAtWork() {
         return feed.state().version() > versionAtGate;
     }

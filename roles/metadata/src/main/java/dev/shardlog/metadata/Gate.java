@@ -63,9 +63,9 @@ final class Gate {
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
     private static final Duration QUIET_FOR = Duration.ofSeconds(10);
 
-    /** Asks a member, gated or running, how far it has come. */
+    /** Asks a member, gated or running, how far it has come. {@code version} is that on the caller's disk. */
     @WireName("metadata.survey-member")
-    record SurveyMember(Address from, long run, Address to, List<Address> members) implements Request<Standing> {}
+    record SurveyMember(Address from, long run, Address to, List<Address> members, long version) implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
     @WireName("metadata.hand-over")
@@ -170,9 +170,13 @@ final class Gate {
         return passed;
     }
 
-    /** Whether no member was at work, so that only disks vouch for the image. */
-    boolean isColdStart() {
-        return answered().noneMatch(member -> standingOf(member).atWork());
+    /** The members for which only a disk vouches, this one among them. */
+    Set<Address> restarted() {
+        boolean isLed = answered().map(this::standingOf).anyMatch(standing -> standing.leads() && standing.atWork());
+        // Without a leader, a member that is silent has been declared lost, and what it had is gone too.
+        return members.stream()
+                .filter(member -> standings.containsKey(member) ? !standingOf(member).atWork() : !isLed)
+                .collect(Collectors.toSet());
     }
 
     Image stored() {
@@ -245,7 +249,7 @@ final class Gate {
                 loop.when(
                         network.call(
                                 member,
-                                new SurveyMember(self, runs.own(), member, members),
+                                new SurveyMember(self, runs.own(), member, members, storedState.version()),
                                 loop.timings().dial()),
                         standing -> {
                             asked.remove(member);

@@ -214,7 +214,7 @@ public final class MetadataMember {
                     feed,
                     transfers,
                     tuning,
-                    requireNonNull(gate).isColdStart(),
+                    requireNonNull(gate).restarted(),
                     this::startAgain);
             List<Address> others =
                     members.stream().filter(member -> !member.equals(self)).toList();
@@ -280,6 +280,7 @@ public final class MetadataMember {
             if (gate != null) {
                 return completedFuture(gate.standing());
             }
+            running().consensus().noteRestart(survey.from(), survey.version());
             MemberStore store = running().store();
             return completedFuture(new Standing(
                     runs.own(),

@@ -41,11 +41,19 @@ final class ColdStartTest {
     private void backUp() {
         http.await("PUT /rows/_doc/1", "{}");
         runSeconds(3);
+        copyDisks();
+        writeMore();
+    }
+
+    private void copyDisks() {
         for (String name : cluster.names()) {
             oldDisks.put(name, cluster.node(name).disk().copy());
             oldVersions.put(name, cluster.process(name).metadata().seen());
         }
         oldBucket.putAll(cluster.bucket().objects());
+    }
+
+    private void writeMore() {
         http.await("PUT /rows/_doc/2", "{\"price\":1}");
         runSeconds(3);
     }
@@ -99,9 +107,7 @@ final class ColdStartTest {
         assertBackupIsStoppedByABucketThatIsLate(5);
     }
 
-    /** Nothing in it differs from a new cluster, which starts without its bucket. */
     @Test
-    @KnownBug(id = "loss-25", failsWith = "a write is taken")
     void aBackupFromBeforeTheArchiveTakesNoWrite() {
         SimBucket.Rule unarchived = cluster.bucket().refuse(call -> true);
         runSeconds(5);
@@ -114,9 +120,19 @@ final class ColdStartTest {
         assertBackupIsStoppedByABucketThatIsLate(5);
     }
 
-    /** That member has been at work, so the others take their start for a rolling restart. */
+    /** Nothing in it differs from a new cluster, whose writers do not wait for nodes that have never run. */
     @Test
     @KnownBug(id = "loss-25", failsWith = "a write is taken")
+    void aBackupFromBeforeAnyNodeHadJoinedTakesNoWrite() {
+        copyDisks();
+        cluster.awaitGreen();
+        writeMore();
+        cluster.names().forEach(name -> cluster.node(name).kill());
+
+        assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    @Test
     void aBackupBesideAMemberThatWasCutOffBeforeItTakesNoWrite() {
         cluster.awaitGreen();
         Wires.Rule cut = world.wires().isolate("metadata-3");
@@ -129,6 +145,45 @@ final class ColdStartTest {
         cut.lift();
 
         assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    /** Its log is as long as theirs, so it can win the election. */
+    @Test
+    void aMemberThatKeptRunningDoubtsTheOthersBackupIfItLeads() {
+        cluster.awaitGreen();
+        http.await("PUT /rows/_doc/1", "{}");
+        runSeconds(3);
+        Wires.Rule cut = world.wires().isolate("metadata-3");
+        copyDisks();
+        oldDisks.remove("metadata-3");
+        writeMore();
+        oldDisks.keySet().forEach(name -> cluster.node(name).kill());
+        cut.lift();
+        world.wires()
+                .drop(message -> !message.answer()
+                        && !message.from().equals("metadata-3")
+                        && message.request().toString().contains("AskPreVote"));
+
+        assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    /** It has no need to join. */
+    @Test
+    void aWriterThatWasCutOffBeforeTheBackupTakesNoShard() {
+        String away = cluster.add(Role.WRITER);
+        cluster.awaitGreen();
+        Wires.Rule cut = world.wires().isolate(away);
+        runSeconds(5);
+        backUp();
+        oldDisks.remove(away);
+        oldDisks.keySet().forEach(name -> cluster.node(name).kill());
+        oldDisks.remove("writer-1");
+        cut.lift();
+        cluster.bucket().refuse(call -> true);
+        startFromBackup();
+        runSeconds(6);
+
+        assertThat(cluster.process(away).metadata().state().shard(0).owner()).isNotEqualTo(away);
     }
 
     @Test
