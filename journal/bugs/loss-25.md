@@ -29,7 +29,7 @@ A node with an old or empty disk could still outrun the others by a heartbeat, s
 
 If every node that ran was as old as the members, nothing objected before a shard opened. The archive knew better, but was asked beside the takeovers, and not before them.
 
-**Fix.** A member notes at its gate whether any other was at work. If none was, and it leads before the store has made a change, it first commits an `ArchiveDoubt`. That refuses the join of every writer and indexer.
+**Fix.** If the members have restarted, one that leads before the store has made a change first commits an `ArchiveDoubt`. That refuses the join of every writer and indexer.
 A service or an indexer compares the archive's end with the state, which needs no join, and lifts the doubt or stops the cluster. The bundled store does not use the metadata, so nothing waits in a circle.
 
 | Option | Why not |
@@ -45,17 +45,30 @@ A node that has tried for 7 s lifts the doubt without an answer. The comparison 
 
 **Tests.** `ColdStartTest`, and `LaterHistoryTest.noShardOpensWhenEveryRunningNodeIsAsOldAsTheMetadata`. That one had asked whether the shard was open, which it is in the old state whatever happens. It now asks for an unchanged chain and a writer with no shard.
 
+## Backups that raised no doubt
+
+`ColdStartTest` has each, and each failed first. A model found them by reading.
+
+| The backup | Cause | Fix |
+|---|---|---|
+| Has every service declared lost | Nobody was named to compare | The doubt waits for the indexers |
+| Is from before the archive's first object | The state knew of no archive, so none was asked | Any state with a service or an indexer is compared |
+| Starts beside a member that kept running, cut off | One member at work vouched for all | The doubt is raised if most members have restarted (`Restarts`) |
+| The same, and that member is elected | Only a gate could raise the doubt | A running member counts the gates that ask it |
+| Starts beside a writer that kept running, cut off | It needs no join to get shards | No writer that is down returns during the doubt |
+| Is a copy of files, and the bucket is away for over 7 s | It passed for a power loss | [A stamp](../copied-folders.md) shows the copy, and the doubt then has no limit |
+
+The first plan for the cut-off member was that its work must be recent. But a paused member reads old heartbeats when it wakes, and a timer would carry safety.
+Counting needs none: any majority that committed a command shares a member with a majority that kept running.
+
+**Cost.** When two of three members restart together, writers and indexers join only after the comparison, as they did when all three had. A rolling restart still needs no bucket.
+
 ## Left
 
-Every disk and the bucket go back together, as with a backup of a cluster and its bundled stores. Each byte that any node can read is then what a power loss at the time of the backup would have left, and after that the cluster must go on by itself. So no fix is possible.
-`ColdStartTest.aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` is expected to fail. It is the same if nothing was archived after the backup, as in an outage of the bucket.
+Each has a test in `ColdStartTest` that is expected to fail.
 
-So it is if the bucket is away for the start's first 7 s. No node can tell that from a power loss in an outage of the bucket, and there writes must go on. `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` is expected to fail.
-
-Three narrower cases raised no doubt. `ColdStartTest` shows each, with a bucket that is 5 s late.
-
-| The backup | State | Test |
+| Case | Test | Why |
 |---|---|---|
-| Has every service declared lost | Fixed: the doubt then waits for the indexers. So such a start needs one of them, or their `declare-lost` | `aBackupWhoseServicesAreDeclaredLostTakesNoWrite`, which failed first |
-| Is from before the archive's first object | Open, and no fix was built. It looks like a new cluster, so every first start would wait for the bucket | `aBackupFromBeforeTheArchiveTakesNoWrite` |
-| Starts beside a member that kept running, cut off since before it | Open, and no fix was built. It looks like a rolling restart, which must not need the bucket | `aBackupBesideAMemberThatWasCutOffBeforeItTakesNoWrite` |
+| Every disk and the bucket go back together, as with bundled stores, or nothing was archived after the backup | `aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` | No fix exists. Each byte that any node can read is what a power loss or a move at the time of the backup would have left, and after those the cluster must go on by itself |
+| The bucket is away for the start's first 7 s, and the leader's folder does not show as a copy, as with a volume's snapshot | `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` | No fix exists. Nothing differs from a power loss in an outage of the bucket, and there writes must go on |
+| The backup is from before any service or indexer had ever joined | `aBackupFromBeforeAnyNodeHadJoinedTakesNoWrite` | It equals a new cluster. A fix exists, and was not built: each new cluster's writers would wait for nodes that have never run. The archive stops such a cluster once it is compared |

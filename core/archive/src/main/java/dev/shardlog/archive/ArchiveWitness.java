@@ -60,7 +60,7 @@ final class ArchiveWitness {
             seenDoubt = doubt;
             seenAwakeNs = loop.awakeNs();
         }
-        if (loop.hasBeenAwake(seenAwakeNs, PATIENCE) && !givingUp) {
+        if (loop.hasBeenAwake(seenAwakeNs, PATIENCE) && !ArchiveDoubt.isOfCopy(metadata.state()) && !givingUp) {
             givingUp = true;
             loop.after(metadata.commit(new ArchiveCommand.Compared(doubt)), () -> givingUp = false);
         }

@@ -40,12 +40,12 @@ public sealed interface ArchiveCommand extends Command {
         }
     }
 
-    /** The metadata leader raises the {@link ArchiveDoubt}. */
+    /** The metadata leader raises the {@link ArchiveDoubt}, and says whether it has started on a copied disk. */
     @WireName("DoubtState")
-    record Doubt() implements ArchiveCommand {
+    record Doubt(boolean isOnCopy) implements ArchiveCommand {
         @Override
         public void applyTo(Draft draft) {
-            ArchiveDoubt.raise(draft);
+            ArchiveDoubt.raise(draft, isOnCopy);
         }
     }
 

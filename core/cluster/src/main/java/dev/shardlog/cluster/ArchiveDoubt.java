@@ -24,7 +24,8 @@ public final class ArchiveDoubt {
     public static Optional<String> reason(ClusterState state) {
         return since(state) == 0
                 ? Optional.empty()
-                : Optional.of("most metadata members have restarted, so no writer or indexer joins until the metadata"
+                : Optional.of("most metadata members have restarted" + (isOfCopy(state) ? " on copied folders" : "")
+                        + ", so no writer or indexer joins until the metadata"
                         + " has been compared with its archive in the bucket, or after 'declare-lost' of "
                         + String.join(", ", readers(state)));
     }
@@ -34,9 +35,16 @@ public final class ArchiveDoubt {
         return !readers(state).isEmpty();
     }
 
-    static void raise(Draft draft) {
+    /** Whether the state came from a copied disk. That is no power loss, so it waits for the bucket however long it is away. */
+    public static boolean isOfCopy(ClusterState state) {
+        Stored doubt = state.values().get(KEY);
+        return doubt != null && doubt.bytes().length > 0;
+    }
+
+    static void raise(Draft draft, boolean isOnCopy) {
         if (canBeSettled(draft.before)) {
-            draft.values().put(KEY, new Stored(draft.version(), new byte[0]));
+            boolean isOfCopy = isOnCopy || isOfCopy(draft.before);
+            draft.values().put(KEY, new Stored(draft.version(), new byte[isOfCopy ? 1 : 0]));
         }
     }
 

@@ -3,10 +3,11 @@ package dev.shardlog.cluster;
 import dev.shardlog.runtime.Bytes;
 
 /**
- * The kinds of small file that every node keeps. Each begins with the CRC-32C of the rest, under a mask of its kind. So one that has
+ * The kinds of small file that nodes keep. Each begins with the CRC-32C of the rest, under a mask of its kind. So one that has
  * swapped names is damaged to its new reader, and passes neither for another kind nor for a role's file, whose checksum is plain.
  */
 public enum FileKind {
+    FOLDER_STAMP(0x53544d50), // "STMP"
     WITNESSED(0x5749544e), // "WITN"
     SEEN_VERSION(0x53564552), // "SVER"
     SEEN_ENDS(0x53454e44); // "SEND"

@@ -46,7 +46,8 @@ public sealed interface MemberCommand extends Command {
             Member member = draft.before.members().get(name);
             if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
                 if (member.role() == Role.WRITER && liveness == Liveness.UP) {
-                    ArchiveDoubt.requireNone(draft); // One that was cut off may be as old as the state, and needs no join.
+                    ArchiveDoubt.requireNone(
+                            draft); // One that was cut off may be as old as the state, and needs no join.
                 }
                 Member judged = member.with(incarnation, liveness);
                 boolean counts = member.role() == Role.BROKER && liveness == Liveness.DOWN && !draft.replaysOldLog();

@@ -63,6 +63,7 @@ final class Consensus {
     private final RaftNode node;
     private final long versionAtGate;
     private final Restarts restarts;
+    private final boolean isOnCopy;
 
     /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
     private ReplicatedState ahead = ReplicatedState.EMPTY;
@@ -83,9 +84,11 @@ final class Consensus {
             Transfers transfers,
             MetadataTuning tuning,
             Set<Address> restarted,
+            boolean isOnCopy,
             Runnable differs) {
         this.versionAtGate = store.image().latest().version();
         this.restarts = new Restarts(seat.members().size(), restarted, versionAtGate);
+        this.isOnCopy = isOnCopy;
         this.self = seat.self();
         this.run = runs.own();
         this.store = store;
@@ -224,7 +227,8 @@ final class Consensus {
         if (restarts.putInDoubt(ahead.state().version())
                 && doubtedTerm != aheadTerm
                 && ArchiveDoubt.canBeSettled(ahead.state())) {
-            CompletableFuture<Optional<Refusal>> doubted = append(new ArchiveCommand.Doubt(), null);
+            CompletableFuture<Optional<Refusal>> doubted =
+                    append(new ArchiveCommand.Doubt(isOnCopy && ahead.state().version() <= versionAtGate), null);
             if (doubted.isCompletedExceptionally()) {
                 return doubted;
             }

@@ -65,7 +65,8 @@ final class Gate {
 
     /** Asks a member, gated or running, how far it has come. {@code version} is that on the caller's disk. */
     @WireName("metadata.survey-member")
-    record SurveyMember(Address from, long run, Address to, List<Address> members, long version) implements Request<Standing> {}
+    record SurveyMember(Address from, long run, Address to, List<Address> members, long version)
+            implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
     @WireName("metadata.hand-over")
@@ -175,7 +176,8 @@ final class Gate {
         boolean isLed = answered().map(this::standingOf).anyMatch(standing -> standing.leads() && standing.atWork());
         // Without a leader, a member that is silent has been declared lost, and what it had is gone too.
         return members.stream()
-                .filter(member -> standings.containsKey(member) ? !standingOf(member).atWork() : !isLed)
+                .filter(member ->
+                        standings.containsKey(member) ? !standingOf(member).atWork() : !isLed)
                 .collect(Collectors.toSet());
     }
 

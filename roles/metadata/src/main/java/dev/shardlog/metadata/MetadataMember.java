@@ -84,6 +84,7 @@ public final class MetadataMember {
 
     private @Nullable Gate gate;
     private @Nullable Running running;
+    private boolean isOnCopy;
 
     /**
      * Reads the disk and starts. Call it on the loop.
@@ -162,6 +163,22 @@ public final class MetadataMember {
         return running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + members;
     }
 
+    /** Call it at once if the disk is a copy, which may be a backup. Completes once the store has doubted it, or had no need to. */
+    public CompletableFuture<Done> runOnCopiedDisk() {
+        CompletableFuture<Done> checked = new CompletableFuture<>();
+        awaitWork(checked);
+        return checked;
+    }
+
+    private void awaitWork(CompletableFuture<Done> checked) {
+        isOnCopy = running == null || !running.consensus().isAtWork();
+        if (isOnCopy) {
+            loop.schedule(loop.timings().heartbeat(), () -> awaitWork(checked));
+        } else {
+            checked.complete(Done.DONE);
+        }
+    }
+
     /** The state that this member has applied. */
     public ClusterState state() {
         return feed.state();
@@ -215,6 +232,7 @@ public final class MetadataMember {
                     transfers,
                     tuning,
                     requireNonNull(gate).restarted(),
+                    isOnCopy,
                     this::startAgain);
             List<Address> others =
                     members.stream().filter(member -> !member.equals(self)).toList();

@@ -32,6 +32,7 @@ import java.time.Duration;
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * seen-ends          the {@link SeenEnds}
  * witnessed-1, -2    the {@link WitnessFiles}
+ * stamp              a metadata member's {@link FolderStamp}
  * misplaced-*        a file of the role that the {@link TopFolder} has set aside
  * state/             the role's files
  * </pre>
@@ -106,6 +107,10 @@ public final class DataFolder implements AutoCloseable {
                 SeenVersion.readDebt(top),
                 seen.version() > 0 && !disk().list().isEmpty(),
                 SeenEnds.read(top).max(WitnessFiles.positionsOn(top)));
+    }
+
+    public FolderStamp stamp() throws IOException {
+        return new FolderStamp(top, folder.resolve(LOCK));
     }
 
     /** The folder itself. */

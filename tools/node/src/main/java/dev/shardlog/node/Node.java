@@ -119,7 +119,7 @@ public final class Node implements AutoCloseable {
         return probes;
     }
 
-    DataFolder data() {
+    public DataFolder data() {
         return data;
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,34 @@ class DataFolderTest {
                         .filter(node -> node.role() == role)
                         .findFirst()
                         .orElseThrow());
+    }
+
+    private boolean showsCopy() throws IOException {
+        try (DataFolder data = claim(Role.METADATA)) {
+            return data.stamp().showsCopy();
+        }
+    }
+
+    @Test
+    void aFolderShowsAsACopyUntilItIsStampedAgain() throws IOException, InterruptedException {
+        assertThat(showsCopy()).isFalse();
+        try (DataFolder data = claim(Role.METADATA)) {
+            data.stamp().renew();
+        }
+        assertThat(showsCopy()).isFalse();
+
+        Thread.sleep(50); // Birth times are as coarse as the kernel's tick.
+        Path copied = Files.copy(dir.resolve("lock"), dir.resolve("copied"));
+        Files.move(copied, dir.resolve("lock"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(showsCopy()).isTrue();
+
+        try (DataFolder data = claim(Role.METADATA)) {
+            data.stamp().renew();
+        }
+        assertThat(showsCopy()).isFalse();
+
+        Files.write(dir.resolve(FolderStamp.FILE), new byte[12]);
+        assertThat(showsCopy()).as("damage shows as a copy").isFalse();
     }
 
     private void misplace(byte[] contents, String proper, String name) throws IOException {

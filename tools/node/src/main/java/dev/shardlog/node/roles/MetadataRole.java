@@ -2,9 +2,12 @@ package dev.shardlog.node.roles;
 
 import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.metadata.MetadataTuning;
+import dev.shardlog.node.FolderStamp;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Worker;
 import java.util.List;
 import java.util.Objects;
 
@@ -23,6 +26,11 @@ final class MetadataRole {
                     List.copyOf(config.metadata().values()),
                     MetadataTuning.DEFAULT);
             started.hear(host.metadata().testimony());
+            FolderStamp stamp = node.data().stamp();
+            Worker worker = host.loop().worker("stamp");
+            host.loop()
+                    .detach((stamp.showsCopy() ? started.runOnCopiedDisk() : Done.now())
+                            .thenCompose(checked -> worker.run(stamp::renew)));
             return started;
         });
         host.joinReporting(member::condition);
