@@ -47,3 +47,26 @@ All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 co
 Bring the data back; or declare both brokers lost, if the third has run throughout; or run `recover --accept-loss`. That took two runs at first ([wrong-533](bugs/wrong-533.md)).
 
 Testers found two more things. Stand-ins need lasting disks ([loss-511](bugs/loss-511.md)). And while every disk but the brokers' is full, no write is acknowledged.
+
+## A witness that comes late
+
+A takeover cannot wait for dead nodes, so the only witness of a lost write may return after its position has been given again. That was ignored.
+Each witness now compares its notes with the chains once a second (`NoteAudit`). A note beyond the next owner's first position is recorded as `LostWrites`.
+
+**Why no alarm is false.** A note follows the backend's confirmation, and every takeover keeps all that was confirmed, acknowledged or not. What it may cut off was never confirmed, and so never noted.
+An accepted loss leaves a gap, and the next owner starts beyond every note. `late-witness.pml` checks both, and every seed of the simulator fails on a report.
+A report does mean lost copies, but the witness cannot know whether the acknowledgement went out. So it says "may have been".
+
+| Option | Verdict |
+|---|---|
+| Record a `Shortfall` | It lapses once the shard is open, and makes `recover` refuse for writes that cannot return |
+| The owner asks the silent witnesses again | It forgets whom to ask at the next takeover, and misses a deposed writer's late note |
+| Stop the shard | Its positions have been given again already, so nothing is saved |
+| Let the report lapse with the retention | Health would be yellow for that long with no way out, or green before anyone had looked |
+| **The witness reports, and an operator accepts** | Taken. It costs a command, `accept-loss` |
+
+Two things would have hidden the evidence. A later epoch's note replaced the earlier one, so the files now keep both until the audit has settled it, in the same format.
+And cleanup takes the segments that show where an owner began, so a trim keeps those starts while a witness is down (`EpochStarts`).
+
+A witness misses a loss only past these bounds: 4,096 later starts of any shards trimmed during its absence, or notes of nine further epochs while it hears no metadata.
+A write pays one comparison of epochs on each witness; not measured.

@@ -55,13 +55,23 @@ It always heeds the recorded tails, because a broker can answer a seal before th
 
 **Tests.** `LostBrokerTailTest.noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk`, which was expected to fail, and `WitnessTest`.
 
+## A witness that returns
+
+**How it showed.** By reading (a model): a witness that the takeover had not heard came back with a note of the lost write, and health stayed green.
+
+**Cause.** Only takeovers read notes, and they ignore those of epochs that have ended. The next owner's first note then overwrote the evidence.
+
+**Fix.** [Each witness compares its own notes with the chains](../witnesses.md#a-witness-that-comes-late). Health, `history` and `recover` name the positions. The write stays lost.
+
+**Test.** `LateWitnessTest`, on both backends.
+
 ## Left
 
-Every copy is gone without a trace, and so is every witness. Two tests are expected to fail.
+Every copy is gone without a trace, and no witness answers. [Stamps](../copied-folders.md) on brokers would cost more than they give. Two tests are expected to fail.
 
 | Every witness | Test | Why no fix exists |
 |---|---|---|
 | Has lost its disk | `OldBrokerDisksTest.aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` | Every node that ran during the write has an empty or old disk, and the bucket was out. All that is left equals a run in which those brokers were down and the write was never sent. `recover` must open that one with no gap |
-| Stays down or cut off during the takeover | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
+| Stays down or cut off during the takeover. The loss is reported once one returns | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
 
 With the metadata running, the witnesses are the writer and most members, or two other nodes if one of those is slow. With `--accept-loss` after lost metadata no position is given again.

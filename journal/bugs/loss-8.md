@@ -37,6 +37,7 @@ We had argued that only a commit for each write could prevent that. That was wro
 ## What is left, and why
 
 If the object is lost, and every witness has lost its disk or stays down or cut off, the position is given again. Nothing that can be heard then differs from a run in which the write was never sent, and that shard must open ([the proof](loss-20.md#left)).
+A witness that returns with its disk [reports the loss](loss-20.md#a-witness-that-returns).
 `LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it with a writer that reached no other witness, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
 
 After such a loss, an outside reader's position names no epoch, so it cannot tell. If the log is cleaned up and the only snapshot has the lost write, the partition waits.

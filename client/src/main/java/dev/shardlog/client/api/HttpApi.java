@@ -173,6 +173,11 @@ public final class HttpApi implements AutoCloseable {
         return json("POST", "/_cluster/nodes/" + escape(node) + DECLARE_LOST, null, DeclaredLost.class);
     }
 
+    /** Accepts the loss of the writes that health names as lost. */
+    public CompletableFuture<DeclaredLost> acceptLoss() {
+        return json("POST", "/_cluster/_accept_loss", null, DeclaredLost.class);
+    }
+
     public CompletableFuture<SettingList> settings() {
         return json("GET", "/_log/settings", null, SettingList.class);
     }

@@ -85,6 +85,9 @@ public sealed interface ChainCommand extends Command {
                         draft.replaysOldLog() ? Long.MAX_VALUE : bases.needed(id.shard()));
                 if (!uncovered.contains(id.shard())) {
                     draft.changeChain(id.shard(), chain -> chain.trim(id, needed));
+                    if (!draft.replaysOldLog()) {
+                        EpochStarts.keepTrimmed(draft, id.shard());
+                    }
                 }
             }
         }

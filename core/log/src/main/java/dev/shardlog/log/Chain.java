@@ -97,6 +97,12 @@ public record Chain(
         return count == 0 ? null : segments.get(count - 1);
     }
 
+    /** The first segment of a later epoch than this one, if there is any. */
+    public @Nullable Segment firstAfter(int earlier) {
+        int count = countWhile(segment -> segment.id().epoch() <= earlier);
+        return count == segments.size() ? null : segments.get(count);
+    }
+
     /** The gaps that cleanup has not passed yet, oldest first. */
     public List<Gap> gaps() {
         return gapsAfter(head()).toList();

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.detour.NodeDetours;
@@ -180,6 +181,8 @@ public final class Gateway implements HttpServer.Handler {
                 OPERATE,
                 "POST /_cluster/nodes/{node}/_declare_lost",
                 operators.order(OrderSubjects::node, nodes::declareLost));
+        routes.add(
+                OPERATE, "POST /_cluster/_accept_loss", operators.order(_ -> LostWrites.SUBJECTS, nodes::acceptLoss));
 
         TokenEndpoints named = new TokenEndpoints(operators, surveyor);
         routes.add(OPERATE, "GET /_tokens", named::list);

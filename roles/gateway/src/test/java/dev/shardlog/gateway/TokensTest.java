@@ -57,6 +57,7 @@ class TokensTest {
                 DELETE /_log/consumers/audit       | operate
                 POST /_log/switch                  | operate
                 POST /_cluster/nodes/x/_declare_lost | operate
+                POST /_cluster/_accept_loss        | operate
                 GET /_tokens                       | operate
                 DELETE /_tokens/other              | operate
                 """;

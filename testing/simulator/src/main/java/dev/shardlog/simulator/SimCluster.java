@@ -14,7 +14,6 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.backends.DiskWitness;
 import dev.shardlog.cluster.backends.KnownEnds;
-import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.backends.WitnessFiles;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
@@ -248,7 +247,8 @@ public final class SimCluster {
         var _ = new DebtWitness(node, metadata, name);
         metadata.onChange(() -> metadata.setDebtOnDisk(ArchiveState.debt(metadata.state())));
         witnessFolder(disk).losePower();
-        Witness witness = new DiskWitness(node, node.network(), name, witnessFolder(disk));
+        DiskWitness witness = new DiskWitness(node, node.network(), name, witnessFolder(disk));
+        witness.auditWith(metadata);
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         heaps.put(name, parts.heap);
         switch (role) {

@@ -1,7 +1,9 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -87,6 +89,7 @@ public final class Simulation {
                     name -> zoneOf(name, seed));
             ChainWatch chains = new ChainWatch();
             cluster.watch(chains);
+            cluster.watch(Simulation::requireNoAlarm);
             cluster.bucket().setSpeed(random.nextBoolean() ? SimBucket.Speed.S3 : SimBucket.Speed.LOCAL);
             cluster.bucket().setPageSize(random.nextInt(5, 200));
             cluster.bucket().setEmptyPages(random.nextInt(3) * 0.2);
@@ -122,6 +125,14 @@ public final class Simulation {
                     "seed " + seed + ", " + archiving + ", " + shape + ": " + broken.getMessage() + "\n  "
                             + String.join("\n  ", story),
                     broken);
+        }
+    }
+
+    /** Whatever a takeover cuts off here was never durable, or lies in a gap. */
+    private static void requireNoAlarm(ClusterState state) {
+        List<String> losses = LostWrites.of(state).describe();
+        if (!losses.isEmpty()) {
+            throw new AssertionError("a witness reports " + losses);
         }
     }
 

@@ -22,6 +22,7 @@ class ModelTest {
     private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
     private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");
     private static final Path WITNESS = MODEL.resolveSibling("witness.pml");
+    private static final Path LATE_WITNESS = MODEL.resolveSibling("late-witness.pml");
 
     /** The sizes that are searched in full. */
     enum Bounds {
@@ -138,6 +139,19 @@ class ModelTest {
     @ValueSource(strings = {"WITHOUT_COPIES_FIRST", "WITHOUT_SYNC", "WITHOUT_SECOND_WITNESS"})
     void witnessesNeedEachGuard(String definition) throws Exception {
         assertThat(search(WITNESS, definition, "-O0")).contains("assertion violated");
+    }
+
+    @Test
+    void aLateWitnessReportsLostWritesAndNoOthers() throws Exception {
+        assertThat(search(LATE_WITNESS, "ALL_GUARDS", "-O2"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_EARLIER_NOTES", "WITHOUT_GAPS"})
+    void aLateWitnessNeedsEachGuard(String definition) throws Exception {
+        assertThat(search(LATE_WITNESS, definition, "-O0")).contains("assertion violated");
     }
 
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import dev.shardlog.cli.nodes.MoveBucketCommand;
 import dev.shardlog.cli.nodes.RecoverCommand;
 import dev.shardlog.cli.nodes.RunCommand;
 import dev.shardlog.cli.nodes.UpCommand;
+import dev.shardlog.cli.operate.AcceptLossCommand;
 import dev.shardlog.cli.operate.ConsumersCommand;
 import dev.shardlog.cli.operate.DeclareLostCommand;
 import dev.shardlog.cli.operate.DrainCommand;
@@ -78,6 +79,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrainCommand.class,
             MoveBucketCommand.class,
             DeclareLostCommand.class,
+            AcceptLossCommand.class,
             RecoverCommand.class,
             SetCommand.class,
             TestCommand.class,

@@ -10,7 +10,6 @@ import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.DiskWitness;
-import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
@@ -49,7 +48,7 @@ public final class Host {
     private @Nullable MetadataClient metadata;
     private @Nullable Presence presence;
     private @Nullable Bucket bucket;
-    private @Nullable Witness witness;
+    private @Nullable DiskWitness witness;
 
     Host(Node node, EventLoop eventLoop, Decorator decorator, @Nullable MetadataClient sibling) {
         this.sibling = sibling;
@@ -127,12 +126,13 @@ public final class Host {
             }
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self).whenBarred(loop::fail), loop, metadata(), node);
+            witness().auditWith(metadata());
         }
         return presence;
     }
 
     /** Only the main loop has one. */
-    public Witness witness() {
+    public DiskWitness witness() {
         if (witness == null) {
             witness = new DiskWitness(
                     loop, network, node.config().name(), node.data().top());

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.backends.Shortfall;
 import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
 import dev.shardlog.log.Segment;
@@ -164,6 +165,7 @@ record Assessment(
                     .ifPresent(found -> lines.add("Shard " + shard
                             + " may lack acknowledged writes. It has been waiting for: " + found.waitsFor() + "."));
         }
+        LostWrites.of(state).describe().forEach(loss -> lines.add("Before this recovery, " + loss + "."));
         lines.addAll(ownLosses());
         return lines;
     }

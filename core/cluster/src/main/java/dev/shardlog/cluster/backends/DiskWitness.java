@@ -3,6 +3,7 @@ package dev.shardlog.cluster.backends;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -15,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes a node a {@link Witness}. It needs no metadata, and all notes that arrive during one sync share the next. */
+/** Makes a node a {@link Witness}. Its notes need no metadata, and all notes that arrive during one sync share the next. */
 public final class DiskWitness implements Witness {
     private static final int MAX_WAITING = 4096;
 
@@ -45,6 +46,11 @@ public final class DiskWitness implements Witness {
             requireNamed(asked.witness());
             return completedFuture(new Noted(ends.only(asked.shards()).encode()));
         });
+    }
+
+    /** From now on, reports the writes that it has noted and a takeover has not found. */
+    public void auditWith(Metadata metadata) {
+        var _ = new NoteAudit(loop, metadata, name, ends);
     }
 
     /** A node at another's old address must not count twice. */

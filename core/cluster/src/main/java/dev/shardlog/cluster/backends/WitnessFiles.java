@@ -59,9 +59,10 @@ public final class WitnessFiles {
             }
             disk.syncFolder();
         }
-        DurableEnds ends = endsOn(disk);
-        next = Arrays.equals(read(disk, NAMES.getFirst()), ends.encode()) ? 1 : 0;
-        return ends;
+        DurableEnds first = new DurableEnds().raise(read(disk, NAMES.getFirst()));
+        DurableEnds second = new DurableEnds().raise(read(disk, NAMES.getLast()));
+        next = first.isAsNewAs(second) ? 1 : 0;
+        return first.raise(second.encode());
     }
 
     /** Empty if the file is missing or damaged. */

@@ -46,6 +46,32 @@ class WitnessFilesTest {
         }
     }
 
+    /** The older file is the longer one then. */
+    @Test
+    void aTornWriteCostsNoConfirmedNoteAfterAnEarlierEpochWasSettled() throws IOException {
+        for (int seed = 0; seed < 50; seed++) {
+            SimDisk disk = new SimDisk(new SplittableRandom(seed));
+            WitnessFiles files = loaded(disk);
+            DurableEnds ends = new DurableEnds();
+            ends.raise(0, new DurableEnds.End(1, 5));
+            ends.raise(0, new DurableEnds.End(2, 6));
+            for (int stores = 0; stores <= seed % 2; stores++) {
+                files.store(ends.encode());
+            }
+            assertThat(new WitnessFiles(disk).load().allOf(0)).hasSize(2);
+            ends.settle(0, new DurableEnds.End(1, 5));
+            ends.raise(0, new DurableEnds.End(2, 7));
+            files.store(ends.encode());
+
+            ends.raise(0, new DurableEnds.End(2, 8));
+            byte[] torn = ends.encode();
+            WitnessFiles next = loaded(disk);
+            disk.losePowerAfter(1);
+            assertThatThrownBy(() -> next.store(torn)).isInstanceOf(RuntimeException.class);
+            assertThat(WitnessFiles.positionsOn(disk).of(0)).isGreaterThanOrEqualTo(7);
+        }
+    }
+
     @Test
     void anUnreadableFileIsMadeAnew() throws IOException {
         SimDisk disk = new SimDisk(new SplittableRandom(1));

@@ -7,6 +7,7 @@ import dev.shardlog.client.api.MetadataVersion;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.feed.MetadataProtocol.DeclareWitnessLost;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.gateway.calls.ClusterCalls;
@@ -127,6 +128,16 @@ public final class ClusterEndpoints {
                         }
                         return declared(Losses.of(judged));
                     });
+        });
+    }
+
+    /** Takes the {@link LostWrites} out of health. */
+    public CompletableFuture<Reply> acceptLoss(ApiCall call) {
+        return surveyor.syncedNodes().thenCompose(state -> {
+            List<String> gone = LostWrites.of(state).describe();
+            return gone.isEmpty()
+                    ? completedFuture(declared(gone))
+                    : operators.commit(call, LostWrites.accept(state)).thenApply(accepted -> declared(gone));
         });
     }
 

@@ -17,6 +17,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
+import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.gateway.calls.Survey;
@@ -169,6 +170,9 @@ final class Diagnosis {
                                 member.name()
                                         + " has restarted, and joins once another writer or indexer, most brokers or the archive know that"));
         reasons.addAll(Losses.of(state));
+        LostWrites.of(state)
+                .describe()
+                .forEach(loss -> reasons.add(loss + ". Run 'accept-loss' once that is dealt with"));
         if (RecoveredNames.holdWrites(state)) {
             reasons.add("writes wait until the indexers have caught up, since the recovery may have lost a deletion");
         }

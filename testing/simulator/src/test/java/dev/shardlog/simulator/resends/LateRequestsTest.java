@@ -7,6 +7,8 @@ import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.MetadataVersion;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DurableEnds;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.protocol.Append;
@@ -108,6 +110,15 @@ final class LateRequestsTest {
                 Duration.ofSeconds(10),
                 node + " to be down",
                 () -> !cluster.state().members().get(node).up());
+    }
+
+    /** A witness gets a note that no chain bears out. */
+    private void reportALoss() {
+        DurableEnds ends = new DurableEnds();
+        ends.raise(0, new DurableEnds.End(0, 1000));
+        Witness.Note note = new Witness.Note("coordinator-1", ends.encode());
+        world.await(cluster.node(OTHER).network().call(cluster.addressOf(note.witness()), note, Duration.ofSeconds(1)));
+        world.runFor(Duration.ofSeconds(2));
     }
 
     /** By route, in the order in which they are told. */
@@ -220,6 +231,7 @@ final class LateRequestsTest {
         all.put(
                 "POST /_cluster/nodes/{node}/_declare_lost",
                 new Story(doing(), "POST /_cluster/nodes/broker-3/_declare_lost", () -> stop("broker-3")));
+        all.put("POST /_cluster/_accept_loss", new Story(doing(), "POST /_cluster/_accept_loss", this::reportALoss));
         return all;
     }
 
