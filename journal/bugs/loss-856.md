@@ -1,12 +1,18 @@
-# loss-856: a bundled store calls a new object absent after faults on three disks
+# loss-856: a bundled store called a new object absent after faults on three disks
 
-**Open.** It is what [loss-17](loss-17.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+**Fixed.** It is what [loss-17](loss-17.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
 
-**How it shows.** A new object's headers are damaged on one bundled store, its other holder has an old disk, and a store has lost its inventory's root. The object reads as absent, where the store should wait.
+**How it showed.** A new object's headers were damaged on one bundled store, its other holder had an old disk, and a store had lost its inventory's root. The object read as absent, where the store should wait.
 
-**Cause.** Without a horizon, `AntiEntropy.mayHideAnObject` cannot tell the file from a deleted object's.
+**Cause.** Without a horizon, `AntiEntropy.mayHideAnObject` cannot tell the file from a deleted object's, and it took it for that.
 
-**An attempt, not landed.** `mayHideAnObject` also waited if any store still had a horizon (`|| reach > 0`). This bug's test then passed, with all of `LastCopyTest` and `StorageFaultsTest`. `ChaosTest` was not run.
-But the horizon that is left may be an old disk's, and a damaged file of an object that was deleted since would then stop stores that have lost nothing. That is reasoned, not shown. So the attempt has not failed: there was no time to show that it is safe.
+**A first attempt** waited if any store still had a horizon. That leaves the bug where none has.
 
-**Test.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndALostRoot` is expected to fail.
+**Fix.** The store waits whatever has become of the horizons.
+
+**Why that is safe.** The check can only fail a catch-up, which is tried again. It comes before the horizon rises and before the process answers reads, and it changes no entry. So it can cost time, and no answer.
+A file at or below any horizon that is left, or older than an entry of its key, is still explained.
+
+**Cost.** A needless wait takes four things at once: the file of a deleted object is still there, both its headers are damaged, no horizon covers it, and two stores have restarted. Health names the file, and deleting it ends the wait.
+
+**Tests.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndLostRoots`, with one to three lost roots. `ChaosTest` demands that every run with rotting disks ends whole, and it does.

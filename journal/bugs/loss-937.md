@@ -1,14 +1,16 @@
-# loss-937: a bundled store without a recorded list takes a wrong one
+# loss-937: a bundled store without a recorded list took a wrong one
 
-**Open.** It is what [loss-19](loss-19.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+**Fixed.** It is what [loss-19](loss-19.md) left. **Found by** a model, by reading. Shown in simulation.
 
-**How it shows.** One of three stores misses a put, loses its inventory's root, and is started with only itself in `object_stores`, which the manual forbids. It serves, and calls the object absent.
-By reading, it also acknowledges puts on one disk, and a disk of 0.3.0 does the same.
+**How it showed.** One of three stores missed a put, lost its inventory's root, and was started with only itself in `object_stores`, which the manual forbids. It served, and called the object absent.
 
-**Cause.** Only the root records the list. Without it the peers decide, and a list of one has none.
+**Cause.** Only the root recorded the list. Without it the peers decide, and a list of one has none.
+
+**Fix.** An empty file's name, such as `process-1-of-3`, records it too. A disk with neither record, as one of 0.3.0, still refuses a list that is shorter than the bucket's `endpoints` in the same file.
+If both were rewritten before that disk's first start, it and its configuration are those of a true lone store, which has to open.
+
+**Not chosen.** The folder's label is written before any peer has agreed to the list, so it would fix a mistyped one for life.
 
 **A wrong guess.** loss-19 said that every store's list had to change at once. One is enough.
 
-**No fix was built.** Such a disk looks like that of a true lone store, which has to start after an upgrade or the loss of its root. The list would need a second record on the disk.
-
-**Test.** `ProcessListTest.aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone` is expected to fail. It passes with the list unchanged.
+**Test.** `ProcessListTest.aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone`.

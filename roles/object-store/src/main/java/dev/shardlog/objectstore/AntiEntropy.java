@@ -101,6 +101,13 @@ final class AntiEntropy {
     }
 
     private void startPass() {
+        loop.when(peers.placed(), placed -> runPass(), failure -> {
+            waitingFor = "catching up: " + failure.getMessage();
+            loop.schedule(RETRY_PAUSE, this::startPass);
+        });
+    }
+
+    private void runPass() {
         Pass pass = new Pass();
         if (pass.without != NOBODY) {
             promised = lastLeftOut == NOBODY || lastLeftOut == pass.without ? promised : replica.bar();
@@ -134,9 +141,10 @@ final class AntiEntropy {
 
     private final class Pass {
         final boolean recovering = !replica.isCaughtUp();
+        final Placement placement = peers.placement();
 
         /** Otherwise recent entries are left for a later pass, since most are on their way here. */
-        final boolean copiesAll = recovering || watch.isBehind();
+        final boolean copiesAll = recovering || watch.isBehind() || local.placement() != placement.digest();
 
         final int without = nodeToLeaveOut();
         long clock;
@@ -156,7 +164,8 @@ final class AntiEntropy {
 
         CompletableFuture<Done> compareAfter(String after) {
             Span span = new Span("", after, tuning.pageEntries());
-            return peers.call(peers.self(), new StoreScan(recovering ? run : 0, without, span, null))
+            return peers.call(
+                            peers.self(), new StoreScan(recovering ? run : 0, without, placement.digest(), span, null))
                     .thenCompose(own -> Futures.all(IntStream.range(0, peers.count())
                             .filter(node -> node != without)
                             .mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
@@ -171,7 +180,7 @@ final class AntiEntropy {
                     .toList();
             String through = own.truncated() ? own.entries().getLast().key() : null;
             Summary summary = new Summary(peers.self(), through, Summary.digest(shared));
-            return peers.call(node, new StoreScan(recovering ? run : 0, without, span, summary))
+            return peers.call(node, new StoreScan(recovering ? run : 0, without, placement.digest(), span, summary))
                     .thenApply(page -> page.same()
                             ? new Page(page.standing(), page.floor(), shared, page.hollow(), false, true)
                             : page)
@@ -200,6 +209,11 @@ final class AntiEntropy {
             Map<Integer, Page> byNode = new TreeMap<>();
             pages.forEach(page -> byNode.put(page.standing().node(), page));
             Page own = requireNonNull(byNode.get(peers.self()));
+            if (!recovering && without == NOBODY && standings.stream().allMatch(this::hasAllItsKeys)) {
+                own.entries().stream()
+                        .filter(entry -> !peers.holds(peers.self(), entry.key()))
+                        .forEach(local::drop);
+            }
             if (pages.stream().filter(Page::same).count() == pages.size() - 1
                     && own.entries().stream().allMatch(KeyVersion::live)) {
                 return own.truncated() ? compareAfter(own.entries().getLast().key()) : Done.now();
@@ -213,8 +227,30 @@ final class AntiEntropy {
                     .thenCompose(copied -> resumeAfter == null ? Done.now() : compareAfter(resumeAfter));
         }
 
+        private boolean hasAllItsKeys(Standing standing) {
+            return standing.placement() == placement.digest();
+        }
+
+        /** A whole zone's disks hold no last copy, once all the others have copied what they are guests for. */
+        private boolean mayHaveLostObjects(List<Standing> standings) {
+            List<Integer> blank = standings.stream()
+                    .filter(Standing::blank)
+                    .map(Standing::node)
+                    .toList();
+            return blank.size() >= peers.quorum()
+                    && (placement.zonesOf(blank) >= peers.quorum()
+                            || !standings.stream().allMatch(each -> each.blank() || hasAllItsKeys(each)));
+        }
+
+        private void checkPlacementStands() {
+            if (peers.placement().digest() != placement.digest()) {
+                throw Failure.retryable("an object store has changed its zone");
+            }
+        }
+
         private void checkCanProceed(List<Standing> standings) {
-            if (!declaredNew && standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
+            checkPlacementStands();
+            if (!declaredNew && mayHaveLostObjects(standings)) {
                 throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
                         + " has lost objects; restore a disk");
             }
@@ -263,7 +299,8 @@ final class AntiEntropy {
             return !row.newest().live()
                     && row.newest().version() <= local.horizon()
                     && row.byNode().values().stream().noneMatch(KeyVersion::live)
-                    && row.copies() + row.witnesses() + excused == peers.copies();
+                    && row.copies() + row.witnesses() + excused
+                            == placement.holders(row.newest().key()).size();
         }
 
         /** One copy that cannot be made does not hold up the others. */
@@ -294,15 +331,15 @@ final class AntiEntropy {
 
         /**
          * A file that no known entry explains is an unacknowledged put, unless a second node has restarted, whose disk may be old.
-         * Where a horizon has been lost it may as well be of a deleted object, and is taken for that.
+         * Where horizons have been lost it may as well be of a deleted object, but nothing shows that.
          */
         private boolean mayHideAnObject(List<Standing> standings) {
-            return standings.stream().allMatch(each -> each.blank() || each.horizon() > 0)
-                    && standings.stream().anyMatch(each -> !each.unidentified().isEmpty())
+            return standings.stream().anyMatch(each -> !each.unidentified().isEmpty())
                     && standings.stream().filter(each -> !each.caughtUp()).count() >= peers.quorum();
         }
 
         CompletableFuture<Done> finish() {
+            checkPlacementStands();
             if (recovering) {
                 checkNoWriteIsUnknown();
             }
@@ -310,7 +347,8 @@ final class AntiEntropy {
                 return failedFuture(copyFailure);
             }
             return replica.raiseHorizon(
-                    without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? reach : peersHorizon());
+                    without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? reach : peersHorizon(),
+                    without == NOBODY ? placement.digest() : local.placement());
         }
 
         /** Each key here has another holder that was compared, and that one has all there is below its horizon. */

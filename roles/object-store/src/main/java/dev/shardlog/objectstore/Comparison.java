@@ -21,7 +21,7 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      * What the nodes have for one key.
      *
      * @param byNode leaves out the nodes that have nothing
-     * @param files how many nodes have a file of the newest entry, and not only the entry
+     * @param files in how many {@linkplain Placement#zonesOf zones} there is a file of the newest entry, and not only the entry
      * @param witnesses how many holders have no object of the key and lack the newest entry, with a horizon that says that this is right
      * @param vouchers how many nodes have the newest entry and are caught up
      * @param kept an older object that a holder has kept although its horizon has passed the newest, which was therefore on one disk then
@@ -53,12 +53,15 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
     static Comparison of(StorePeers peers, Map<Integer, Page> pages) {
         NavigableMap<String, Map<Integer, KeyVersion>> byKey = new TreeMap<>(KeyVersion.KEY_ORDER);
         Map<Integer, Set<String>> hollow = new TreeMap<>();
+        Placement placement = peers.placement();
         String reach = null;
         for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
             List<KeyVersion> entries = answer.getValue().entries();
             hollow.put(answer.getKey(), Set.copyOf(answer.getValue().hollow()));
             for (KeyVersion entry : entries) {
-                byKey.computeIfAbsent(entry.key(), key -> new TreeMap<>()).put(answer.getKey(), entry);
+                if (peers.holds(answer.getKey(), entry.key())) {
+                    byKey.computeIfAbsent(entry.key(), key -> new TreeMap<>()).put(answer.getKey(), entry);
+                }
             }
             if (answer.getValue().truncated()
                     && (reach == null
@@ -71,10 +74,11 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
             KeyVersion newest = byNode.values().stream()
                     .reduce((one, other) -> one.newerThan(other) ? one : other)
                     .orElseThrow();
-            long files = byNode.entrySet().stream()
+            long files = placement.zonesOf(byNode.entrySet().stream()
                     .filter(held -> held.getValue().equals(newest)
                             && !hollow.getOrDefault(held.getKey(), Set.of()).contains(newest.key()))
-                    .count();
+                    .map(Map.Entry::getKey)
+                    .toList());
             long witnesses = 0;
             long vouchers = 0;
             KeyVersion kept = null;
@@ -84,13 +88,19 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
                 if (newest.equals(held)) {
                     vouchers += standing.caughtUp() ? 1 : 0;
                 } else if ((held == null || !held.live()) && peers.holds(answer.getKey(), newest.key())) {
-                    witnesses += standing.horizon() >= newest.version() ? 1 : 0;
-                } else if (held != null && held.live() && newest.live() && standing.horizon() >= newest.version()) {
+                    witnesses += hasPassed(standing, newest, placement) ? 1 : 0;
+                } else if (held != null && held.live() && newest.live() && hasPassed(standing, newest, placement)) {
                     kept = held;
                 }
             }
             rows.add(new Row(newest, byNode, files, witnesses, vouchers, kept));
         }
         return new Comparison(rows, reach);
+    }
+
+    /** A horizon says nothing of the keys that a node has since become a guest for. */
+    private static boolean hasPassed(Standing standing, KeyVersion entry, Placement placement) {
+        return standing.horizon() >= entry.version()
+                && (standing.placement() == placement.digest() || !placement.isGuest(standing.node(), entry.key()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.objectstore.InventoryFiles.Place;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -9,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The names of the files that a start finds, by kind. */
 record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
-    /** Deletes drafts, and moves any object out from under a name of the inventory or another's draft. It blocks. */
-    static Folder survey(Disk disk, FileCleaner janitor) throws IOException {
+    /** Deletes drafts, and moves any object out from under a name of the inventory or another's draft. It refuses
+     * a disk that is marked for another place. It blocks. */
+    static Folder survey(Disk disk, FileCleaner janitor, Place place) throws IOException {
         List<String> names = disk.names();
         Set<String> sheets = new LinkedHashSet<>();
         Set<String> objects = LinkedHashSet.newLinkedHashSet(names.size());
         boolean hasRootOrSpare = false;
         for (String name : names) {
+            Place marked = Place.ofMark(name);
             if (name.endsWith(ObjectFile.DRAFT)) {
                 ObjectFile found = openUnlisted(disk, janitor, name);
                 if (found == null || found.name().equals(name)) {
@@ -25,6 +28,12 @@ record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
                 }
             } else if (name.endsWith(ObjectFile.SUFFIX)) {
                 objects.add(name);
+            } else if (marked != null) {
+                place.requireSameKeysAs(marked);
+                ObjectFile misplaced = janitor.moveIfMisplaced(name, List.of());
+                if (misplaced != null) {
+                    objects.add(misplaced.name());
+                }
             } else if (name.endsWith(Inventory.SUFFIX)
                     || name.equals(InventoryFiles.ROOT)
                     || name.equals(DiskSpace.SPARE_FILE)) {

@@ -94,6 +94,7 @@ final class Inventory {
     /** The place with which this disk has caught up. Only then have the peers agreed to it. */
     private Place agreed = Place.NONE;
 
+    private int placement = Placement.ZONELESS;
     private long horizon;
     private boolean changed;
     private int checks;
@@ -115,7 +116,9 @@ final class Inventory {
     /** Writes the root of a disk that has no objects. It blocks. */
     static void start(Disk disk, Coverage coverage) throws IOException {
         InventoryFiles.replace(
-                disk, ROOT, InventoryFiles.encode(new Root(0, coverage, Place.NONE, List.of(), List.of())));
+                disk,
+                ROOT,
+                InventoryFiles.encode(new Root(0, coverage, Place.NONE, Placement.ZONELESS, List.of(), List.of())));
     }
 
     /** In place of {@link #load}: marks an empty disk, before it takes any object. It blocks. */
@@ -141,11 +144,8 @@ final class Inventory {
         } else {
             Root root = found.contents();
             agreed = root.place();
-            if (!agreed.equals(Place.NONE) && !agreed.holdsTheSameKeysAs(place)) {
-                throw Failure.invalid(
-                        "this disk is that of " + agreed + " of the object store, but 'object_stores' makes it " + place
-                                + "; that list is fixed for life");
-            }
+            place.requireSameKeysAs(agreed);
+            placement = root.placement();
             rootChecksum = found.checksum();
             horizon = root.horizon();
             coverage = root.coverage();
@@ -193,6 +193,11 @@ final class Inventory {
         return horizon;
     }
 
+    /** The digest of the {@link Placement} whose keys the horizon speaks of. */
+    int placement() {
+        return placement;
+    }
+
     Item add(Line line) {
         Item item = new Item(line);
         loose.add(item);
@@ -210,8 +215,9 @@ final class Inventory {
     }
 
     /** Durably records the objects, and that they are all there are up to this horizon. */
-    CompletableFuture<Done> complete(long to) {
-        changed |= !agreed.equals(place);
+    CompletableFuture<Done> complete(long to, int placed) {
+        changed |= !agreed.equals(place) || placement != placed;
+        placement = placed;
         agreed = place;
         return inTurn(() -> !changed && to <= horizon && coverage == Coverage.COMPLETE
                 ? Done.now()
@@ -247,14 +253,19 @@ final class Inventory {
         List<Line> lines = loose.stream().map(item -> item.line).toList();
         List<String> needless = List.copyOf(obsolete);
         Place recorded = agreed;
+        int placed = placement;
         return janitor.run(() -> {
+                    if (!recorded.equals(Place.NONE)) {
+                        disk.open(recorded.mark()).close();
+                    }
                     List<Reference> references = new ArrayList<>();
                     for (Sheet sheet : named) {
                         references.add(new Reference(sheet.name, ensureWritten(sheet), gone.get(references.size())));
                     }
                     rootChecksum = janitor.replace(
                             ROOT,
-                            InventoryFiles.encode(new Root(newHorizon, newCoverage, recorded, references, lines)));
+                            InventoryFiles.encode(
+                                    new Root(newHorizon, newCoverage, recorded, placed, references, lines)));
                     return janitor.delete(needless);
                 })
                 .whenComplete((done, full) -> {

@@ -14,26 +14,28 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the {@link Inventory}. Its methods block.
  *
  * <pre>
- * root:  | CRC32C 4 | "SLRT" | version 4 | horizon 8 | coverage 1 | node 4 | nodes 4 | count 4 | references | lines |
+ * root:  | CRC32C 4 | "SLRT" | version 4 | horizon 8 | coverage 1 | node 4 | nodes 4 | placement 4 | count 4 | references | lines |
  * sheet: | CRC32C 4 | "SLIN" | version 4 | lines |
  *
  * reference: | length 2 | sheet's name | sheet's CRC32C 4 | length 2 | a bit for each line that no longer counts |
  * line:      | length 2 | file name, or nothing | length 2 | key | version 8 | size 4 | checksum 4 | CRC-32 4 | modified 8 |
  * </pre>
  *
- * Version 1 lacks the node, the nodes and the CRC-32.
+ * Version 2 lacks the placement, and version 1 also the node, the nodes and the CRC-32.
  */
 final class InventoryFiles {
     static final String ROOT = "store";
     private static final int ROOT_MAGIC = 0x534C5254;
     private static final int SHEET_MAGIC = 0x534C494E;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int VERSION_AT = 8;
     private static final int PREFIX_BYTES = 12;
 
@@ -67,7 +69,31 @@ final class InventoryFiles {
         /** That of a disk which has never caught up. */
         static final Place NONE = new Place(0, 0);
 
-        boolean holdsTheSameKeysAs(Place other) {
+        private static final Pattern MARK = Pattern.compile("process-(\\d{1,9})-of-(\\d{1,9})");
+
+        /** Null unless the name is a {@link #mark}. */
+        static @Nullable Place ofMark(String name) {
+            Matcher parts = MARK.matcher(name);
+            return parts.matches()
+                    ? new Place(Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)))
+                    : null;
+        }
+
+        /** The name of an empty file, which records the place a second time, where no damage to contents can reach it. */
+        String mark() {
+            return "process-" + (node + 1) + "-of-" + nodes;
+        }
+
+        /** Refuses a disk that has recorded another place. */
+        void requireSameKeysAs(Place recorded) {
+            if (!recorded.equals(NONE) && !holdsTheSameKeysAs(recorded)) {
+                throw Failure.invalid(
+                        "this disk is that of " + recorded + " of the object store, but 'object_stores' makes it "
+                                + this + "; that list is fixed for life");
+            }
+        }
+
+        private boolean holdsTheSameKeysAs(Place other) {
             return nodes == other.nodes && (nodes <= Holders.COPIES || node == other.node);
         }
 
@@ -77,7 +103,8 @@ final class InventoryFiles {
         }
     }
 
-    record Root(long horizon, Coverage coverage, Place place, List<Reference> sheets, List<Line> lines) {}
+    record Root(
+            long horizon, Coverage coverage, Place place, int placement, List<Reference> sheets, List<Line> lines) {}
 
     /** What a sound file holds, with the checksum that tells it from any other. */
     record Found<T>(T contents, int checksum) {}
@@ -92,18 +119,27 @@ final class InventoryFiles {
             return old == null || !old.header().entries().isEmpty()
                     ? null
                     : new Found<>(
-                            new Root(old.header().horizon(), Coverage.PARTIAL, Place.NONE, List.of(), List.of()), 0);
+                            new Root(
+                                    old.header().horizon(),
+                                    Coverage.PARTIAL,
+                                    Place.NONE,
+                                    Placement.ZONELESS,
+                                    List.of(),
+                                    List.of()),
+                            0);
         }
         DataInputStream in = afterPrefix(bytes);
         long horizon = in.readLong();
         Coverage coverage = Coverage.of(in.readByte());
         Place place = isVersion1(bytes) ? Place.NONE : new Place(in.readInt(), in.readInt());
+        int placement = Bytes.getInt(bytes, VERSION_AT) < 3 ? Placement.ZONELESS : in.readInt();
         List<Reference> sheets = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             sheets.add(new Reference(readText(in), in.readInt(), BitSet.valueOf(readField(in))));
         }
         return new Found<>(
-                new Root(horizon, coverage, place, sheets, readLines(in, isVersion1(bytes))), Bytes.getInt(bytes, 0));
+                new Root(horizon, coverage, place, placement, sheets, readLines(in, isVersion1(bytes))),
+                Bytes.getInt(bytes, 0));
     }
 
     /** Null if it is damaged. */
@@ -127,6 +163,7 @@ final class InventoryFiles {
         out.writeByte(root.coverage().code);
         out.writeInt(root.place().node());
         out.writeInt(root.place().nodes());
+        out.writeInt(root.placement());
         out.writeInt(root.sheets().size());
         for (Reference reference : root.sheets()) {
             writeText(out, reference.sheet());
@@ -165,7 +202,7 @@ final class InventoryFiles {
         if (bytes.length < PREFIX_BYTES || Bytes.getInt(bytes, 4) != magic || !Bytes.isIntact(bytes)) {
             return null;
         }
-        if (!isVersion1(bytes)) {
+        if (!isVersion1(bytes) && Bytes.getInt(bytes, VERSION_AT) != 2) {
             ObjectFile.checkFormat(name, Bytes.getInt(bytes, VERSION_AT), VERSION);
         }
         return bytes;

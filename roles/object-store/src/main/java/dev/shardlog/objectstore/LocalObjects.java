@@ -74,12 +74,12 @@ final class LocalObjects {
         this.space = new DiskSpace(loop, disk, tuning.reserveBytes());
         this.janitor = new FileCleaner(loop, disk, space, this::readmit);
         this.inventory = new Inventory(loop, disk, janitor, place, PAGES_PER_SHEET * tuning.pageEntries());
-        loadAll();
+        loadAll(place);
         disk.syncFolder(); // The last run may have died between a rename and its sync.
     }
 
-    private void loadAll() throws IOException {
-        Folder folder = Folder.survey(disk, janitor);
+    private void loadAll(InventoryFiles.Place place) throws IOException {
+        Folder folder = Folder.survey(disk, janitor, place);
         Set<String> unknown = folder.objects();
         if (folder.isEmpty()) {
             inventory.startBlank();
@@ -178,6 +178,10 @@ final class LocalObjects {
     /** A key that is lacking here has no object at or below it. */
     long horizon() {
         return hasCompleteInventory() ? inventory.horizon() : 0;
+    }
+
+    int placement() {
+        return inventory.placement();
     }
 
     long newestVersion() {
@@ -363,13 +367,13 @@ final class LocalObjects {
      * Records that this disk has caught up as far as a horizon. Dropped objects must be gone for good first, since nothing
      * here would keep them from coming back at the next start. On a disk with no room for the inventory, the horizon stays.
      */
-    CompletableFuture<Done> raiseHorizon(long to) {
+    CompletableFuture<Done> raiseHorizon(long to, int placement) {
         strays.takeAllBut(() -> damaged.stream().map(key -> requireNonNull(get(key))))
                 .forEach(janitor::release);
         return (dropped.isEmpty() ? Done.now() : janitor.remove(List.copyOf(dropped)))
                 .thenCompose(removed -> {
                     dropped.clear();
-                    return inventory.complete(to);
+                    return inventory.complete(to, placement);
                 })
                 .exceptionally(error -> {
                     if (Failure.of(error).kind() != Failure.Kind.OVERLOADED) {

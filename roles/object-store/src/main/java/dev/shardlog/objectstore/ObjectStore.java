@@ -28,6 +28,7 @@ public final class ObjectStore {
      *
      * @param nodes the binary addresses of all its processes, in an order that is the same everywhere and for life
      * @param self this process's place in that list
+     * @param zone this process's. Each learns the others' from them
      * @param keys gives those that it takes now
      * @param imposed how it treats clients until it is sent another {@link Impose}
      * @param takesImpose whether it obeys one, which only a store for tests should
@@ -35,6 +36,7 @@ public final class ObjectStore {
     public record Config(
             List<Address> nodes,
             int self,
+            String zone,
             String bucket,
             Supplier<List<BucketConfig.Keys>> keys,
             Impose imposed,
@@ -53,7 +55,7 @@ public final class ObjectStore {
     /** Call it on the loop. It blocks while it learns what the disk holds. {@code bulk} has connections of its own. */
     public ObjectStore(Loop loop, Network network, Network bulk, Disk disk, Config config, StoreTuning tuning)
             throws IOException {
-        node = new StoreNode(loop, network, bulk, disk, config.nodes(), config.self(), tuning);
+        node = new StoreNode(loop, network, bulk, disk, config.nodes(), config.self(), config.zone(), tuning);
         imposer = new Imposer(loop, config.imposed());
         api = new S3Api(config.bucket(), new Signatures(config.keys()), imposer, node.quorums(), tuning.pageEntries());
         network.serve(Impose.class, impose -> {

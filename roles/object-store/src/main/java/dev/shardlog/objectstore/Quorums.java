@@ -194,22 +194,26 @@ final class Quorums {
     }
 
     private CompletableFuture<Optional<KeyVersion>> find(String key) {
-        return read(new Read(peers.holders(List.of(key)), new Span(key, "", 1), key::equals, true), NOBODY)
+        return peers.placed()
+                .thenCompose(placed ->
+                        read(new Read(peers.holders(List.of(key)), new Span(key, "", 1), key::equals, true), NOBODY))
                 .thenApply(found -> found.live().stream().findFirst());
     }
 
     CompletableFuture<Listing> list(Span span) {
-        return read(new Read(peers.all(), span, key -> true, false), NOBODY).thenCompose(found -> {
-            List<KeyVersion> live = found.live();
-            String resumeAfter = found.resumeAfter();
-            if (live.isEmpty() && resumeAfter != null) {
-                return list(new Span(span.prefix(), resumeAfter, span.limit()));
-            }
-            return completedFuture(
-                    live.size() > span.limit()
-                            ? new Listing(live.subList(0, span.limit()), true)
-                            : new Listing(live, resumeAfter != null));
-        });
+        return peers.placed()
+                .thenCompose(placed -> read(new Read(peers.all(), span, key -> true, false), NOBODY))
+                .thenCompose(found -> {
+                    List<KeyVersion> live = found.live();
+                    String resumeAfter = found.resumeAfter();
+                    if (live.isEmpty() && resumeAfter != null) {
+                        return list(new Span(span.prefix(), resumeAfter, span.limit()));
+                    }
+                    return completedFuture(
+                            live.size() > span.limit()
+                                    ? new Listing(live.subList(0, span.limit()), true)
+                                    : new Listing(live, resumeAfter != null));
+                });
     }
 
     /** Succeeds if enough nodes are caught up to serve requests. It also learns their tokens. */
@@ -230,7 +234,7 @@ final class Quorums {
     }
 
     private CompletableFuture<Long> drawVersion(List<String> keys) {
-        return greet(peers.holders(keys)).thenApply(standings -> {
+        return peers.placed().thenCompose(placed -> greet(peers.holders(keys))).thenApply(standings -> {
             standings.values().forEach(standing -> lastVersion = Math.max(lastVersion, standing.clock()));
             return ++lastVersion;
         });

@@ -21,7 +21,9 @@ final class StoreMessages {
      * How a node stands.
      *
      * @param node its number. Every vote needs its token, so a vote counts only for this node
-     * @param nodes how many its list has. Nodes that differ in this would put a key in different places
+     * @param zones of each node on its list, or empty for one that it has not heard of. Nodes whose lists differ in length
+     *     would put a key in different places
+     * @param placement the digest of the {@link Placement} under which it last copied all that it should hold
      * @param stuck whether its disk has kept a write waiting for seconds, which holds its floor down
      * @param blank whether its disk has neither been created nor caught up
      * @param clock the highest version that it has heard of
@@ -30,7 +32,8 @@ final class StoreMessages {
      */
     record Standing(
             int node,
-            int nodes,
+            List<String> zones,
+            int placement,
             long token,
             boolean caughtUp,
             boolean stuck,
@@ -61,12 +64,14 @@ final class StoreMessages {
      *
      * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
      * @param leftOut the node that the asker does not ask, or {@link #NOBODY}
+     * @param placement the digest of the asker's, without which the answer could lack some of its keys
      * @param own narrows the answer to the asker's keys in a stretch; null from the first release
      */
     @WireName("store.scan")
     record StoreScan(
             long recoveringRun,
             int leftOut,
+            int placement,
             Span span,
             @Nullable Summary own) implements Request<Page> {}
 

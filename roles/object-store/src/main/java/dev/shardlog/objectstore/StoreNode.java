@@ -19,9 +19,17 @@ final class StoreNode {
     private final AntiEntropy antiEntropy;
 
     /** Every node is given the same {@code nodes} in the same order, for life. */
-    StoreNode(Loop loop, Network network, Network bulk, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
+    StoreNode(
+            Loop loop,
+            Network network,
+            Network bulk,
+            Disk disk,
+            List<Address> nodes,
+            int self,
+            String zone,
+            StoreTuning tuning)
             throws IOException {
-        StorePeers peers = new StorePeers(loop, network, bulk, nodes, self);
+        StorePeers peers = new StorePeers(loop, network, bulk, nodes, self, zone);
         local = new LocalObjects(loop, disk, new InventoryFiles.Place(self, nodes.size()), tuning);
         StoreReplica replica = new StoreReplica(loop, peers, local, tuning.mostTombstones());
         quorums = new Quorums(loop, peers, key -> local.get(key) != null);

@@ -3,16 +3,18 @@ package dev.shardlog.objectstore;
 import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.shardlog.bucket.Holders;
 import dev.shardlog.bucket.PutPatience;
 import dev.shardlog.objectstore.StoreMessages.Fetched;
 import dev.shardlog.objectstore.StoreMessages.Page;
 import dev.shardlog.objectstore.StoreMessages.Standing;
 import dev.shardlog.objectstore.StoreMessages.StoreFetch;
+import dev.shardlog.objectstore.StoreMessages.StoreHello;
 import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
 final class StorePeers {
@@ -37,8 +40,13 @@ final class StorePeers {
     private final List<PutPatience> patiences;
     private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
 
+    /** Empty for a node that has not been heard of. */
+    private List<String> zones;
+
+    private @Nullable Placement placement;
+
     /** Large objects travel on the connections of {@code bulk}, so that nothing else waits behind them. */
-    StorePeers(Loop loop, Network network, Network bulk, List<Address> addresses, int self) {
+    StorePeers(Loop loop, Network network, Network bulk, List<Address> addresses, int self, String zone) {
         this.loop = loop;
         this.network = network;
         this.bulk = bulk;
@@ -47,6 +55,54 @@ final class StorePeers {
         this.patiences = addresses.stream()
                 .map(address -> new PutPatience(loop, TIMEOUT))
                 .toList();
+        this.zones = all().stream().map(node -> node == self ? zone : "").toList();
+        this.placement = count() <= COPIES ? new Placement(zones) : null;
+    }
+
+    List<String> zones() {
+        return zones;
+    }
+
+    /** It is known once {@link #placed} has succeeded, and changes when a node returns in another zone. */
+    Placement placement() {
+        if (placement == null) {
+            throw Failure.retryable("waiting for the object store at " + address(zones.indexOf("")));
+        }
+        return placement;
+    }
+
+    /** Succeeds once every node's zone is known. Any one peer that has been running can tell them all. */
+    CompletableFuture<Done> placed() {
+        if (placement != null) {
+            return Done.now();
+        }
+        CompletableFuture<Done> result = new CompletableFuture<>();
+        List<CompletableFuture<Done>> greetings = all().stream()
+                .map(node -> call(node, new StoreHello()).handle((standing, error) -> {
+                    if (placement != null) {
+                        result.complete(Done.DONE);
+                    } else if (error != null && isMislisted(Failure.of(error))) {
+                        result.completeExceptionally(error);
+                    }
+                    return Done.DONE;
+                }))
+                .toList();
+        loop.when(
+                Futures.all(greetings).thenApply(ended -> placement()),
+                known -> result.complete(Done.DONE),
+                result::completeExceptionally);
+        return result;
+    }
+
+    /** A node has the last word on its own zone. */
+    private void learnZones(Standing told) {
+        List<String> known = all().stream()
+                .map(node -> (node == told.node() || zones.get(node).isEmpty() ? told.zones() : zones).get(node))
+                .toList();
+        if (!known.equals(zones)) {
+            zones = known;
+            placement = known.contains("") ? placement : new Placement(known);
+        }
     }
 
     int count() {
@@ -61,17 +117,13 @@ final class StorePeers {
         return addresses.get(node);
     }
 
-    int copies() {
-        return Math.min(COPIES, count());
-    }
-
     /** How many disks make an entry durable. */
     int quorum() {
         return Math.min(2, count());
     }
 
     boolean holds(int node, String key) {
-        return Holders.include(node, count(), key);
+        return placement().holders(key).contains(node);
     }
 
     List<Integer> all() {
@@ -84,10 +136,6 @@ final class StorePeers {
                 .mapToObj(node -> node % count())
                 .filter(node -> keys.stream().anyMatch(key -> holds(node, key)))
                 .toList();
-    }
-
-    boolean sharesKeysWith(int node) {
-        return Math.min(Math.floorMod(node - self, count()), Math.floorMod(self - node, count())) < COPIES;
     }
 
     <Q extends Request<R>, R> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
@@ -122,10 +170,13 @@ final class StorePeers {
         if (proof instanceof Standing standing && standing.node() != node) {
             throw Failure.unknown("another object store answers at " + address(node));
         }
-        if (proof instanceof Standing standing && standing.nodes() != count()) {
-            throw Failure.unknown("the object store at " + address(node) + " lists " + standing.nodes()
-                            + " processes, and this one " + count())
+        if (proof instanceof Standing standing && standing.zones().size() != count()) {
+            throw Failure.unknown("the object store at " + address(node) + " lists "
+                            + standing.zones().size() + " processes, and this one " + count())
                     .as(MISLISTED);
+        }
+        if (proof instanceof Standing standing) {
+            learnZones(standing);
         }
         return answer;
     }

@@ -100,7 +100,8 @@ final class StoreReplica {
     Standing standing() {
         return new Standing(
                 peers.self(),
-                peers.count(),
+                peers.zones(),
+                local.placement(),
                 token,
                 caughtUp,
                 !pendingSinceNs.isEmpty()
@@ -125,14 +126,14 @@ final class StoreReplica {
     }
 
     /** Raises the horizon at once, and then records it. */
-    CompletableFuture<Done> raiseHorizon(long to) {
+    CompletableFuture<Done> raiseHorizon(long to, int placement) {
         long now = Math.min(to, settledFloor());
         if (now > reached) {
             reached = now;
             keysWhenReached = local.size();
         }
         bar = Math.max(bar, to);
-        return local.raiseHorizon(reached);
+        return local.raiseHorizon(reached, placement);
     }
 
     long bar() {
@@ -336,6 +337,9 @@ final class StoreReplica {
     }
 
     private CompletableFuture<Page> scan(StoreScan scan) {
+        if (scan.placement() != peers.placement().digest()) {
+            throw Failure.retryable("the object stores have yet to agree on their zones");
+        }
         Summary theirs = scan.own();
         dissents += theirs == null || theirs.node() == leftOut || scan.leftOut() == leftOut ? 0 : 1;
         if (scan.recoveringRun() != 0 && !recentRuns.contains(scan.recoveringRun())) {
@@ -348,7 +352,7 @@ final class StoreReplica {
         if (theirs == null) {
             return completedFuture(page(settledFloor(), scan.span(), local.scan(scan.span())));
         }
-        List<KeyVersion> shared = peers.sharesKeysWith(theirs.node())
+        List<KeyVersion> shared = peers.placement().shareKeys(peers.self(), theirs.node())
                 ? local.scan(scan.span(), theirs.through(), key -> peers.holds(theirs.node(), key))
                 : List.of();
         return completedFuture(

@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
@@ -37,6 +38,13 @@ class ChaosTest {
     @Test
     void everyHistoryIsLinearizableWhenNodesAreAbsentForLongEnoughToBeLeftOut() {
         playSeeds(seed -> new Run(seed, false, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void everyHistoryIsLinearizableWhenKeysHaveGuests(boolean badDisks, boolean absences) {
+        // These seeds have 4, 5 and 9 nodes.
+        playSeeds(seed -> new Run(9 * seed + new int[] {5, 6, 8}[(int) (seed % 3)], badDisks, absences, "aabcbbbcc"));
     }
 
     private static void playSeeds(LongFunction<Run> runs) {
@@ -78,16 +86,24 @@ class ChaosTest {
         private int lastLoser = -1;
 
         Run(long seed, boolean badDisks, boolean absences) {
+            this(seed, badDisks, absences, "a".repeat(9));
+        }
+
+        Run(long seed, boolean badDisks, boolean absences, String zones) {
             this.absences = absences;
             this.badDisks = badDisks;
             count = new int[] {3, 3, 3, 3, 3, 4, 5, 1, 9}[(int) (seed % 9)];
-            store = new SimStore(seed, count, absences ? IMPATIENT : SimStore.TUNING);
+            store = new SimStore(seed, zones.substring(0, count), absences ? IMPATIENT : SimStore.TUNING);
             world = store.world;
             random = world.random();
             saboteur = new Saboteur(store);
             if (seed % 10 != 0) {
                 world.wires().skipEncoding();
             }
+        }
+
+        private int holders(String key) {
+            return new Placement(List.of(store.zones)).holders(key).size();
         }
 
         Run play() {
@@ -125,9 +141,7 @@ class ChaosTest {
             assertThat(History.isLinearizable(history))
                     .as("%s: %s", key, history)
                     .isTrue();
-            assertThat(store.copies(key))
-                    .as("copies of %s", key)
-                    .isEqualTo(value == History.ABSENT ? 0 : Math.min(3, count));
+            assertThat(store.copies(key)).as("copies of %s", key).isEqualTo(value == History.ABSENT ? 0 : holders(key));
         }
 
         private Duration millis(int most) {

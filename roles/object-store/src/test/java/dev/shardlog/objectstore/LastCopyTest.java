@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -102,9 +101,9 @@ class LastCopyTest {
         assertThat(world.await(store.get(2, "a"))).contains(1000);
     }
 
-    @Test
-    @KnownBug(id = "loss-856", failsWith = "the get of an acknowledged put")
-    void aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndALostRoot() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndLostRoots(int roots) {
         world.await(store.put(0, "old", 100));
         store.settle();
         SimDisk old = store.disk(1).copy();
@@ -112,7 +111,9 @@ class LastCopyTest {
         world.await(store.put(0, "a", 1000));
         store.flipHeaders(0, fileOf(0, "a"));
         store.restart(1, old);
-        store.disk(2).loseFile(InventoryFiles.ROOT);
+        for (int node = 3 - roots; node < 3; node++) {
+            store.disk(node).loseFile(InventoryFiles.ROOT);
+        }
         store.powerCycle();
 
         String answer =

@@ -3,7 +3,6 @@ package dev.shardlog.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +34,6 @@ class ProcessListTest {
     }
 
     @Test
-    @KnownBug(id = "loss-937", failsWith = "the get of an acknowledged put")
     void aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone() {
         SimStore store = new SimStore(1, 3);
         store.world.await(store.put(0, "old", 10));
@@ -43,12 +41,11 @@ class ProcessListTest {
         store.hosts[0].kill();
         store.world.await(store.put(1, "a", 10));
         store.disk(0).loseFile(InventoryFiles.ROOT);
-        store.restart(0, store.disk(0), 1);
-        store.world.runFor(Duration.ofSeconds(10));
+        assertThatThrownBy(() -> store.restart(0, store.disk(0), 1)).hasMessageContaining("process 1 of 3");
 
-        String answer = store.world.await(
-                store.get(0, "a").handle((found, error) -> error == null ? found.toString() : "refused"));
-        assertThat(answer).as("the get of an acknowledged put").isIn("refused", "Optional[10]");
+        store.restart(0, store.disk(0));
+        store.settle();
+        assertThat(store.world.await(store.get(0, "a"))).contains(10);
     }
 
     @Test

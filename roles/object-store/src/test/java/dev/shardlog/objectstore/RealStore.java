@@ -60,7 +60,7 @@ final class RealStore implements AutoCloseable {
         SocketNetwork network = new SocketNetwork(loop, Credentials.node("cluster", "secret", "token"));
         FolderDisk disk = new FolderDisk(folderOf(node));
         ObjectStore.Config config =
-                new ObjectStore.Config(addresses, node, "logs", () -> List.of(KEYS), Impose.LOCAL, allowsFaults);
+                new ObjectStore.Config(addresses, node, "a", "logs", () -> List.of(KEYS), Impose.LOCAL, allowsFaults);
         ObjectStore store = loop.call(() -> new ObjectStore(loop, network, network, disk, config, StoreTuning.DEFAULT));
         network.listen(addresses.get(node));
         new HttpServer(

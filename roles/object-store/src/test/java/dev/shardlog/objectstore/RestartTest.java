@@ -82,7 +82,7 @@ class RestartTest {
         assertThat(sheets()).hasSize(4);
         world.await(store.delete(0, KEYS));
         store.settle();
-        assertThat(disk.list()).containsExactly("spare", "store");
+        assertThat(disk.list()).containsExactly("process-1-of-3", "spare", "store");
     }
 
     @Test

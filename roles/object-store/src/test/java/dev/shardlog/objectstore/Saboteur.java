@@ -2,6 +2,7 @@ package dev.shardlog.objectstore;
 
 import dev.shardlog.objectstore.InventoryFiles.Coverage;
 import dev.shardlog.objectstore.InventoryFiles.Found;
+import dev.shardlog.objectstore.InventoryFiles.Place;
 import dev.shardlog.objectstore.InventoryFiles.Reference;
 import dev.shardlog.objectstore.InventoryFiles.Root;
 import dev.shardlog.objectstore.StoreMessages.Span;
@@ -36,8 +37,12 @@ final class Saboteur {
     /** {@code loser} is a node that has not made good the loss of its disk, or -1. */
     void strike(int node, int loser) {
         StorageFault fault = StorageFault.draw(random);
-        if (fault == StorageFault.MISSING_FILE && store.disk(node).list().size() < 2) {
-            return; // To lose its only file is to lose the disk, which canSpare governs.
+        if (fault == StorageFault.MISSING_FILE
+                && store.disk(node).list().stream()
+                                .filter(name -> Place.ofMark(name) == null)
+                                .count()
+                        < 2) {
+            return; // To lose its only file, besides its mark, is to lose the disk, which canSpare governs.
         }
         Set<KeyVersion> elsewhere = soundBesides(node);
         Map<String, ObjectFile> sound = soundFiles(node);

@@ -25,6 +25,9 @@ final class SimStore {
     final SimNode[] hosts;
     final StoreNode[] nodes;
 
+    /** A node takes its own at each start. */
+    final String[] zones;
+
     private final StoreTuning tuning;
 
     SimStore(long seed, int count) {
@@ -32,6 +35,13 @@ final class SimStore {
     }
 
     SimStore(long seed, int count, StoreTuning tuning) {
+        this(seed, "a".repeat(count), tuning);
+    }
+
+    /** Each letter is one node's zone. */
+    SimStore(long seed, String letters, StoreTuning tuning) {
+        int count = letters.length();
+        this.zones = letters.split("");
         this.tuning = tuning;
         world = new World(seed);
         hosts = new SimNode[count];
@@ -75,8 +85,8 @@ final class SimStore {
                 .toList();
         hosts[node] = world.start(name(node), disk);
         try {
-            nodes[node] =
-                    new StoreNode(hosts[node], hosts[node].network(), hosts[node].network(), disk, all, node, tuning);
+            nodes[node] = new StoreNode(
+                    hosts[node], hosts[node].network(), hosts[node].network(), disk, all, node, zones[node], tuning);
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

@@ -24,9 +24,15 @@ final class ObjectStoreRole {
             throw Failure.invalid("an object store needs 'bucket' in " + config.secrets());
         }
         NavigableMap<String, Address> stores = requireNonNull(config.objectStores());
+        // A disk from before 0.4.0 has no record of the list, and would take a shortened one.
+        if (stores.size() < config.bucket().endpoints().size()) {
+            throw Failure.invalid("'object_stores' lists " + stores.size() + " of the bucket's "
+                    + config.bucket().endpoints().size() + " endpoints; that list is fixed for life");
+        }
         ObjectStore.Config settings = new ObjectStore.Config(
                 List.copyOf(stores.values()),
                 stores.headMap(config.name()).size(),
+                config.zone(),
                 config.bucket().name(),
                 () -> node.secrets().acceptedBucketKeys(),
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")),
