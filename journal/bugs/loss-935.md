@@ -1,11 +1,18 @@
-# loss-935: a broker deletes a file that takes a spare's name at the last instant
+# loss-935: a broker deleted a file that took a spare's name at the last instant
 
-**Open.** It is what [loss-11](loss-11.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+**Fixed.** It is what [loss-11](loss-11.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
 
-**How it shows.** A living file swaps names with a spare after the broker has checked the spare's header, and before it deletes that name. The living file is deleted. Its writes are lost if it was their last copy.
+**How it showed.** A living file swapped names with a spare after the broker had checked the spare's header, and before it deleted that name. The living file was deleted.
 
-**Cause.** `Identity.delete` takes two calls, and a file system deletes only by name.
+**Cause.** A file system unlinks only by name.
 
-**No fix was built.** A rename before the check only moves the instant. The broker would have to hold every living file open, and write out again one that has lost its name.
+**Fix.** A broker unlinks nothing. `EmptyFiles` renames a file to `*.empty`, and then checks and truncates it through one descriptor. Each new data file takes the place of an empty one.
+One of those is looked into four times a second, and all at a start, in case a data file has come to bear its name.
 
-**Test.** `HousekeepingTest.aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept` is expected to fail. It passes without the swap.
+**A wrong guess.** The broker seemed to need every living file open. It needs only the dying one.
+
+**Cost.** A rename and a sync for each freed file, off the path of appends. A folder keeps as many names as it had at its fullest.
+
+**Not covered.** Receipts are replaced by a rename onto their name, just after a look at what bears it. A swap between those two calls was not tried.
+
+**Tests.** `HousekeepingTest.aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept`, whose disk now also swaps just before a truncation, and `freedFilesAreUsedAgain`.

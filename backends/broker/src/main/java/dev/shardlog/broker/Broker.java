@@ -3,6 +3,7 @@ package dev.shardlog.broker;
 import dev.shardlog.broker.store.BlockStore;
 import dev.shardlog.broker.store.ReceiptFiles;
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
@@ -37,14 +38,20 @@ public final class Broker {
         this.lapses = new Lapses(loop, registry, presence.name(), gate::lapsed);
         presence.report(Condition.STARTING);
         loop.when(
-                BlockStore.open(loop, disk, tuning.store(), this::isDead).thenCompose(store -> {
-                    ReceiptFiles receipts = new ReceiptFiles(loop, disk, store, gate::isOpen, gate::recent);
-                    return receipts.start(presence.incarnation()).thenRun(() -> {
-                        serve(network, store, receipts);
-                        new Reconciler(new BrokerPeers(loop, network, registry), presence, store, receipts, tuning)
-                                .start();
-                    });
-                }),
+                BlockStore.open(loop, disk, tuning.store(), this::isDead, () -> Erasure.period(registry.retention()))
+                        .thenCompose(store -> {
+                            ReceiptFiles receipts = new ReceiptFiles(loop, disk, store, gate::isOpen, gate::recent);
+                            return receipts.start(presence.incarnation()).thenRun(() -> {
+                                serve(network, store, receipts);
+                                new Reconciler(
+                                                new BrokerPeers(loop, network, registry),
+                                                presence,
+                                                store,
+                                                receipts,
+                                                tuning)
+                                        .start();
+                            });
+                        }),
                 started -> {},
                 loop::fail);
     }

@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shardlog.broker.store.StorageTuning;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +82,6 @@ class HousekeepingTest {
     }
 
     @Test
-    @KnownBug(id = "loss-935", failsWith = "the search for the block on the disk")
     void aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept() {
         TestAppender kept = scene.written(SEGMENT, 1, SMALL.fileBytes());
         scene.registry.end(SEGMENT, 1);
@@ -97,6 +97,34 @@ class HousekeepingTest {
         assertThatCode(() -> fileOf(kept))
                 .as("the search for the block on the disk")
                 .doesNotThrowAnyException();
+        scene.assertHolds("A", kept, 1);
+    }
+
+    @Test
+    void freedFilesAreUsedAgain() {
+        List<Integer> counts = new ArrayList<>();
+        for (int round = 0; round < 6; round++) {
+            SegmentId segment = new SegmentId(1, 1, round);
+            scene.written(segment, 4, SMALL.fileBytes());
+            scene.registry.end(segment, 4);
+            scene.runMillis(8000);
+            scene.registry.trim(segment);
+            scene.runMillis(8000);
+            assertThat(files(".blocks")).isEmpty();
+            counts.add(disk.list().size());
+        }
+        assertThat(counts.getLast()).isLessThanOrEqualTo(counts.getFirst() + 1);
+    }
+
+    @Test
+    void aFewDeadBlocksAmongManyLivingOnesLeaveTheDisk() {
+        scene.registry.setRetention(Duration.ofMinutes(4));
+        scene.written(DOOMED, 1, 100);
+        TestAppender kept = scene.written(SEGMENT, 1, SMALL.fileBytes() / 4);
+        scene.registry.trim(DOOMED);
+
+        scene.runMillis(70_000);
+        assertThat(Rot.soundBlocks(disk)).extracting(Rot.Key::segment).containsOnly(SEGMENT);
         scene.assertHolds("A", kept, 1);
     }
 

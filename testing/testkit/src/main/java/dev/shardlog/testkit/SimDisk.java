@@ -12,11 +12,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk in memory that loses and tears whatever was not synced, and can fill up, fail and be rolled back. It also
@@ -85,7 +87,7 @@ public final class SimDisk implements Disk {
     private final RandomGenerator random;
     private NavigableMap<String, Contents> files = new TreeMap<>();
     private NavigableMap<String, Contents> syncedFolder = new TreeMap<>();
-    private final Map<String, String> swapsBeforeDeletion = new TreeMap<>();
+    private final IdentityHashMap<@Nullable Contents, String> swapsBeforeDeletion = new IdentityHashMap<>();
     private long capacity = Long.MAX_VALUE;
     private long maxDelayNs = 1_000_000;
     private int changesUntilPowerLoss = -1;
@@ -163,9 +165,19 @@ public final class SimDisk implements Disk {
         syncedFolder.putAll(swapped);
     }
 
-    /** The two swap just before the first name is deleted. */
+    /** The two swap just before the file that has the first name now is deleted or emptied. */
     public void swapBeforeDeleting(String name, String other) {
-        swapsBeforeDeletion.put(name, other);
+        swapsBeforeDeletion.put(contents(name), other);
+    }
+
+    private void swapIfDue(@Nullable Contents doomed) {
+        String other = swapsBeforeDeletion.remove(doomed);
+        if (other != null) {
+            files.keySet().stream()
+                    .filter(name -> contents(name).equals(doomed))
+                    .findFirst()
+                    .ifPresent(name -> swapFiles(name, other));
+        }
     }
 
     /** A file's bytes, unreadable ones too. It does not count as a read. */
@@ -240,10 +252,7 @@ public final class SimDisk implements Disk {
     @Override
     public void delete(String name) {
         change();
-        String other = swapsBeforeDeletion.remove(name);
-        if (other != null) {
-            swapFiles(name, other);
-        }
+        swapIfDue(files.get(name));
         files.remove(name);
     }
 
@@ -334,6 +343,9 @@ public final class SimDisk implements Disk {
         @Override
         public void truncate(long size) {
             change();
+            if (size == 0) {
+                swapIfDue(contents);
+            }
             if (size < contents.size) {
                 contents.touch((int) size, contents.size);
                 Arrays.fill(contents.seen, (int) size, contents.size, (byte) 0);

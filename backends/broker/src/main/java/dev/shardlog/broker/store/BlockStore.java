@@ -34,14 +34,20 @@ public final class BlockStore {
     /** Null until the disk first has no room for a checkpoint. */
     private @Nullable Journal reserve;
 
-    private record Folder(List<Startup.Found> files, long freeBytes) {}
+    private record Folder(List<Startup.Found> files, EmptyFiles empties, long freeBytes) {}
 
-    private BlockStore(Loop loop, Disk disk, StorageTuning tuning, Predicate<SegmentId> dead, Folder folder) {
+    private BlockStore(
+            Loop loop,
+            Disk disk,
+            StorageTuning tuning,
+            Predicate<SegmentId> dead,
+            Supplier<Duration> overdue,
+            Folder folder) {
         this.tuning = tuning;
         this.catalog = new ExtentIndex(loop);
-        this.space = new Space(loop, disk, catalog, tuning);
-        this.journal = new Journal(loop, disk, catalog, space, tuning, false);
-        this.openReserve = () -> new Journal(loop, disk, catalog, space, tuning, true);
+        this.space = new Space(loop, disk, catalog, folder.empties(), tuning);
+        this.journal = new Journal(loop, disk, catalog, space, tuning, overdue, false);
+        this.openReserve = () -> new Journal(loop, disk, catalog, space, tuning, overdue, true);
         this.reads = new Reads(loop, disk, catalog, tuning);
         space.measured(folder.freeBytes());
         for (Startup.Found found : folder.files()) {
@@ -68,16 +74,21 @@ public final class BlockStore {
             }
             space.tend();
             salvager.tend();
-            regrouper.tend();
+            regrouper.tend(overdue.get());
         });
     }
 
-    /** Opens whatever the folder holds. Only {@code dead} ever causes a block to be deleted. */
+    /** Opens whatever the folder holds. Only {@code dead} ever causes a block to be deleted.
+     *
+     * @param overdue after how long a file is rewritten for dead blocks, however few they are
+     */
     public static CompletableFuture<BlockStore> open(
-            Loop loop, Disk disk, StorageTuning tuning, Predicate<SegmentId> dead) {
-        return Startup.load(loop, disk, tuning.ioBytes())
-                .thenCompose(files -> loop.worker("startup-space").run(() -> new Folder(files, disk.freeBytes())))
-                .thenApply(folder -> new BlockStore(loop, disk, tuning, dead, folder));
+            Loop loop, Disk disk, StorageTuning tuning, Predicate<SegmentId> dead, Supplier<Duration> overdue) {
+        EmptyFiles empties = new EmptyFiles(disk);
+        return Startup.load(loop, disk, empties, tuning.ioBytes())
+                .thenCompose(
+                        files -> loop.worker("startup-space").run(() -> new Folder(files, empties, disk.freeBytes())))
+                .thenApply(folder -> new BlockStore(loop, disk, tuning, dead, overdue, folder));
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.shardlog.broker.store;
 
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,6 +54,10 @@ final class DataFile {
     boolean rewriting;
 
     long deadBytes;
+
+    /** When the first of those died. */
+    long deadSinceNs;
+
     long shrunkNs;
 
     /** How many workers are using it. It is neither deleted nor recycled under them. */
@@ -79,6 +85,10 @@ final class DataFile {
     /** Whether at least a quarter of its blocks belong to dead segments. */
     boolean isWasteful() {
         return deadBytes > 0 && 3 * deadBytes >= liveBytes();
+    }
+
+    boolean hasHeldDeadBlocks(Loop loop, Duration time) {
+        return deadBytes > 0 && loop.hasElapsed(deadSinceNs, time);
     }
 
     boolean isSound() {

@@ -32,7 +32,7 @@ enum EmptyMark {
     /** A data file that has come to bear the name is left for the next start to rescue. */
     void clear(Disk disk) throws IOException {
         if (disk.names().contains(file) && !ReceiptFiles.holdsBlocks(disk, file)) {
-            disk.delete(file);
+            EmptyFiles.setAside(disk, file);
             disk.syncFolder();
         }
     }

@@ -110,6 +110,7 @@ final class ExtentIndex {
             for (Extent extent : requireNonNull(holdings.remove(segment)).extents) {
                 DataFile file = file(extent.file);
                 file.extents.remove(extent);
+                file.deadSinceNs = file.deadBytes == 0 ? loop.nowNs() : file.deadSinceNs;
                 file.deadBytes += extent.blockBytes;
                 file.shrunkNs = loop.nowNs();
             }

@@ -4,7 +4,7 @@ import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 
 /**
- * What a name is known to hold. Files can swap names, so none is deleted or overwritten on its name alone.
+ * What a name is known to hold. Files can swap names, so none is emptied or overwritten on its name alone.
  *
  * @param mayLackHeader whether the file is already known to be damaged or unfinished
  */
@@ -19,14 +19,5 @@ record Identity(String name, long idInHeader, boolean mayLackHeader) {
     boolean isIn(Disk.File file) throws IOException {
         FileIndex.Header header = FileIndex.header(new PageReader(PageWriter.PAGE_BYTES), file, idInHeader);
         return header == null ? mayLackHeader || file.size() <= FileFrames.FIRST_AT : header.id() == idInHeader;
-    }
-
-    /** Returns false, and leaves the file, if it may be another. */
-    boolean delete(Disk disk) throws IOException {
-        boolean isKnown = isOn(disk);
-        if (isKnown) {
-            disk.delete(name);
-        }
-        return isKnown;
     }
 }

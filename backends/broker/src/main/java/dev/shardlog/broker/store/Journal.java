@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Group-commits the blocks of all segments to one file at a time, and enters them in the catalog once synced. */
@@ -42,6 +44,7 @@ final class Journal {
     private final Worker closer;
     private final PageWriter closeOut;
     private final Trigger commit;
+    private final Supplier<Duration> overdue;
     private final Deque<Entry> queue = new ArrayDeque<>();
     private @Nullable Current current;
     private @Nullable CompletableFuture<Opened> successor;
@@ -50,8 +53,19 @@ final class Journal {
     private long commits;
     private long committedNs;
 
-    /** @param inReserve whether it overwrites the {@link ReserveFile} */
-    Journal(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning, boolean inReserve) {
+    /**
+     * @param overdue how long dead blocks may stay in its file
+     * @param inReserve whether it overwrites the {@link ReserveFile}
+     */
+    Journal(
+            Loop loop,
+            Disk disk,
+            ExtentIndex catalog,
+            Space space,
+            StorageTuning tuning,
+            Supplier<Duration> overdue,
+            boolean inReserve) {
+        this.overdue = overdue;
         this.inReserve = inReserve;
         this.loop = loop;
         this.disk = disk;
@@ -182,7 +196,12 @@ final class Journal {
         DataFile spare = inReserve ? space.takeReserve() : space.takeSpare();
         Identity expected = new Identity(DataFile.nameOf(id), spare == null ? id : spare.idInHeader, false);
         return recycle(worker, spare, id)
-                .thenCompose(done -> worker.run(() -> open(out, id, expected)))
+                .thenCompose(done -> worker.run(() -> {
+                    if (spare == null) {
+                        space.empties().reuseAs(expected.name());
+                    }
+                    return open(out, id, expected);
+                }))
                 .thenCompose(
                         opened -> opened.map(CompletableFuture::completedFuture).orElseGet(() -> {
                             catalog.beingWritten().remove(id);
@@ -229,7 +248,7 @@ final class Journal {
             FileIndex.begin(out, handle, id);
         } catch (Failure diskFull) {
             handle.close();
-            if (expected.delete(disk) || new Identity(expected.name(), id, false).delete(disk)) {
+            if (space.empties().free(expected) || space.empties().free(new Identity(expected.name(), id, false))) {
                 throw diskFull;
             }
             return Optional.empty();
@@ -237,9 +256,9 @@ final class Journal {
         return Optional.of(new Opened(id, handle, handle.size()));
     }
 
-    /** Without further writes, nothing would overwrite the dead blocks in a reused file, or in its successor. */
+    /** With few further writes or none, nothing would soon overwrite the dead blocks in a reused file, or in its successor. */
     private boolean idlesOverOldBytes(DataFile file) {
-        return loop.hasElapsed(committedNs, tuning.settle())
+        return (loop.hasElapsed(committedNs, tuning.settle()) || loop.hasElapsed(file.bornNs, overdue.get()))
                 && (file.sizeBytes > file.framesEnd
                         || (successor != null
                                 && successor.state() == Future.State.SUCCESS
@@ -255,6 +274,7 @@ final class Journal {
         boolean holdsSpace = loop.hasElapsed(file.bornNs, tuning.settle())
                 && (file.isWasteful()
                         || file.extents.isEmpty()
+                        || file.hasHeldDeadBlocks(loop, overdue.get())
                         || file.sizeBytes > 2L * file.framesEnd
                         || idlesOverOldBytes(file));
         if (file.framesEnd < tuning.fileBytes() && file.isSound() && !holdsSpace) {

@@ -65,7 +65,8 @@ final class Regrouper {
         this.out = new PageWriter(tuning.ioBytes());
     }
 
-    void tend() {
+    /** @param overdue how long dead blocks may stay, however few they are */
+    void tend(Duration overdue) {
         if (busy) {
             return;
         }
@@ -73,17 +74,18 @@ final class Regrouper {
         boolean reclaims =
                 deadBytes >= Math.min(space.usableBytes(), catalog.sum(file -> file.framesEnd) / TOLERATED_WASTE);
         catalog.files().values().stream()
-                .filter(file -> isDue(file, reclaims))
+                .filter(file -> isDue(file, reclaims, overdue))
                 .min(Comparator.comparing(DataFile::isSound)
                         .thenComparingLong(file -> -file.deadBytes)
                         .thenComparingLong(file -> file.bornNs))
-                .ifPresent(file -> rewrite(isAged(file) && file.isSound() ? withNext(file) : List.of(file)));
+                .ifPresent(file -> rewrite(isAged(file) && file.isSound() ? withNext(file) : List.of(file), overdue));
     }
 
-    private boolean isDue(DataFile file, boolean reclaims) {
+    private boolean isDue(DataFile file, boolean reclaims, Duration overdue) {
         return canBeRewritten(file)
                 && (!file.isSound()
                         || isAged(file)
+                        || file.hasHeldDeadBlocks(loop, overdue)
                         || (reclaims && loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful()));
     }
 
@@ -112,7 +114,7 @@ final class Regrouper {
         return merged;
     }
 
-    private void rewrite(List<DataFile> sources) {
+    private void rewrite(List<DataFile> sources, Duration overdue) {
         busy = true;
         sources.forEach(source -> {
             source.pins++;
@@ -144,7 +146,7 @@ final class Regrouper {
                         spareFromNs += tuning.settle().toNanos() / 2;
                     }
                     busy = false;
-                    tend();
+                    tend(overdue);
                 },
                 fullOrDamaged -> {
                     copy.damage.forEach(catalog::markDamaged);
@@ -249,7 +251,10 @@ final class Regrouper {
         }
 
         private Disk.File draft() throws IOException {
-            draft = draft == null ? disk.openDirect(DataFile.draftNameOf(id)) : draft;
+            if (draft == null) {
+                space.empties().reuseAs(DataFile.draftNameOf(id));
+                draft = disk.openDirect(DataFile.draftNameOf(id));
+            }
             return draft;
         }
 
@@ -285,7 +290,7 @@ final class Regrouper {
             if (draft != null) {
                 draft.close();
             }
-            boolean deleted = new Identity(DataFile.draftNameOf(id), id, true).delete(disk);
+            boolean deleted = space.empties().free(new Identity(DataFile.draftNameOf(id), id, true));
             if (!deleted) {
                 publish();
             }

@@ -19,6 +19,7 @@ final class ReserveFile {
     private final Loop loop;
     private final Disk disk;
     private final ExtentIndex catalog;
+    private final EmptyFiles empties;
     private final Worker worker;
     private final PageWriter out;
     private final int bytes;
@@ -26,7 +27,8 @@ final class ReserveFile {
     private @Nullable DataFile kept;
     private boolean making;
 
-    ReserveFile(Loop loop, Disk disk, ExtentIndex catalog, Worker worker, StorageTuning tuning) {
+    ReserveFile(Loop loop, Disk disk, ExtentIndex catalog, EmptyFiles empties, Worker worker, StorageTuning tuning) {
+        this.empties = empties;
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;
@@ -80,6 +82,7 @@ final class ReserveFile {
     private long write(FileIndex empty) throws IOException {
         String draft = DataFile.draftNameOf(empty.id());
         long sizeBytes;
+        empties.reuseAs(draft);
         try (Disk.File file = disk.openDirect(draft)) {
             empty.write(out, file);
             out.start(file, (int) file.size());
@@ -90,7 +93,7 @@ final class ReserveFile {
             sizeBytes = out.finish();
             file.sync();
         } catch (Failure diskFull) {
-            new Identity(draft, empty.id(), true).delete(disk);
+            empties.free(new Identity(draft, empty.id(), true));
             throw diskFull;
         }
         disk.rename(draft, DataFile.nameOf(empty.id()));

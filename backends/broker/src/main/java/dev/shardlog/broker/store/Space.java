@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
  * overwriting one is faster than growing a new one, and deleting many at once stalls every sync on the disk.
  */
 final class Space {
-    /** @param strangers those whose names turned out to hold something else, and were left */
-    private record Swept(List<DataFile> strangers, long freeBytes) {}
+    /** @param strangers those whose names turned out to hold something else, and were left
+     * @param rescued whether a data file has turned up among the empty ones */
+    private record Swept(List<DataFile> strangers, boolean rescued, long freeBytes) {}
 
     private final Loop loop;
     private final Disk disk;
     private final ExtentIndex catalog;
     private final StorageTuning tuning;
     private final Worker worker;
+    private final EmptyFiles empties;
     private final ReserveFile reserve;
     private long wantedNs;
     private long refilledNs;
@@ -31,16 +33,21 @@ final class Space {
     private boolean full;
     private boolean busy;
 
-    Space(Loop loop, Disk disk, ExtentIndex catalog, StorageTuning tuning) {
+    Space(Loop loop, Disk disk, ExtentIndex catalog, EmptyFiles empties, StorageTuning tuning) {
+        this.empties = empties;
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;
         this.tuning = tuning;
         this.reserveBytes = tuning.reserveBytes();
         this.worker = loop.worker("space");
-        this.reserve = new ReserveFile(loop, disk, catalog, worker, tuning);
+        this.reserve = new ReserveFile(loop, disk, catalog, empties, worker, tuning);
         this.wantedNs = loop.nowNs();
         this.refilledNs = loop.nowNs();
+    }
+
+    EmptyFiles empties() {
+        return empties;
     }
 
     boolean isFull() {
@@ -102,21 +109,25 @@ final class Space {
         }
         List<DataFile> due = dueForDeletion().stream().map(this::forget).toList();
         List<Identity> identities = due.stream().map(DataFile::identity).toList();
+        long unusedId = loop.random().nextLong();
         busy = true;
         CompletableFuture<Swept> swept = worker.run(() -> {
             List<DataFile> strangers = new ArrayList<>();
             for (int file = 0; file < due.size(); file++) {
-                if (!identities.get(file).delete(disk)) {
+                if (!empties.free(identities.get(file))) {
                     strangers.add(due.get(file));
                 }
             }
-            return new Swept(strangers, disk.freeBytes());
+            return new Swept(strangers, empties.rescueNext(unusedId), disk.freeBytes());
         });
         loop.when(
                 swept,
                 result -> {
                     busy = false;
                     result.strangers().forEach(file -> catalog.adopt(file.id, file.sizeBytes));
+                    if (result.rescued()) {
+                        catalog.adopt(unusedId, 0);
+                    }
                     measured(result.freeBytes());
                 },
                 failure -> busy = false);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
@@ -24,28 +25,30 @@ final class Startup {
     private static final int WORKERS = 8;
 
     private final Disk disk;
+    private final EmptyFiles empties;
     private final PageReader in;
     private final PageWriter out;
 
     private final Set<Long> ids;
 
-    private Startup(Disk disk, int ioBytes, Set<Long> ids) {
+    private Startup(Disk disk, EmptyFiles empties, int ioBytes, Set<Long> ids) {
+        this.empties = empties;
         this.ids = ids;
         this.disk = disk;
         this.in = new PageReader(ioBytes);
         this.out = new PageWriter(ioBytes);
     }
 
-    static CompletableFuture<List<Found>> load(Loop loop, Disk disk, int ioBytes) {
+    static CompletableFuture<List<Found>> load(Loop loop, Disk disk, EmptyFiles empties, int ioBytes) {
         long unusedId = loop.random().nextLong();
         return loop.worker("startup")
-                .run(() -> list(disk, unusedId))
+                .run(() -> list(disk, empties, unusedId))
                 .thenCompose(names -> Futures.all(IntStream.range(0, WORKERS)
                         .mapToObj(worker -> {
                             List<String> share = names.subList(
                                     worker * names.size() / WORKERS, (worker + 1) * names.size() / WORKERS);
                             return loop.worker("startup-" + worker)
-                                    .run(() -> new Startup(disk, ioBytes, idsIn(names)).load(share));
+                                    .run(() -> new Startup(disk, empties, ioBytes, idsIn(names)).load(share));
                         })
                         .toList()))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
@@ -68,8 +71,7 @@ final class Startup {
             }
             long id = HexFormat.fromHexDigitsToLong(parts.group(1));
             if (parts.group(2) != null) {
-                if (!isAnotherFile(name, id)) {
-                    disk.delete(name);
+                if (empties.free(new Identity(name, id, true))) {
                     continue;
                 }
                 disk.rename(name, DataFile.nameOf(id));
@@ -83,21 +85,23 @@ final class Startup {
         return found;
     }
 
-    /** Whether a draft has swapped names with a file that counts. */
-    private boolean isAnotherFile(String draft, long id) throws IOException {
-        try (Disk.File file = disk.open(draft)) {
-            FileIndex.Header header = FileIndex.header(in, file, id);
-            return header != null && header.id() != id;
-        }
-    }
-
-    private static List<String> list(Disk disk, long unusedId) throws IOException {
+    private static List<String> list(Disk disk, EmptyFiles empties, long unusedId) throws IOException {
         long id = unusedId;
         for (String name : ReceiptFiles.namesOn(disk)) {
             ReceiptFiles.rescueBlocks(disk, name, id++);
         }
-        for (String name : disk.names()) {
-            if (ReceiptFiles.isDraft(name)) {
+        Set<String> names = new TreeSet<>(disk.names());
+        for (String name : names) {
+            if (name.endsWith(EmptyFiles.SUFFIX)) {
+                // A power loss can undo a truncation. The file then gets its own name back, and is freed again.
+                String former = name.substring(0, name.length() - EmptyFiles.SUFFIX.length());
+                Matcher parts = DataFile.NAME.matcher(former);
+                if (parts.matches() && !names.contains(former) && !empties.isEmpty(name)) {
+                    disk.rename(name, former);
+                } else {
+                    empties.admit(name, id++);
+                }
+            } else if (ReceiptFiles.isDraft(name)) {
                 ReceiptFiles.rescueBlocks(disk, name, id++);
             }
         }

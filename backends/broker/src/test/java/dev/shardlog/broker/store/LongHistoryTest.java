@@ -30,10 +30,15 @@ class LongHistoryTest {
     private int fatesAsked;
 
     private BlockStore open() {
-        return world.await(BlockStore.open(node, disk, StorageTuning.SMALL, segment -> {
-            fatesAsked++;
-            return dead.contains(segment);
-        }));
+        return world.await(BlockStore.open(
+                node,
+                disk,
+                StorageTuning.SMALL,
+                segment -> {
+                    fatesAsked++;
+                    return dead.contains(segment);
+                },
+                () -> Duration.ofDays(1)));
     }
 
     /** Fills about so many journal files with one segment of each shard. */
@@ -54,12 +59,13 @@ class LongHistoryTest {
     @Test
     void agedFilesAreMergedSoThatExtentsAreFarFewerThanJournalFilesTimesSegments() throws IOException {
         fill(0, 64);
-        assertThat(disk.list()).hasSizeGreaterThanOrEqualTo(64);
+        assertThat(disk.filesWithData()).hasSizeGreaterThanOrEqualTo(64);
         world.runFor(SETTLED);
-        assertThat(disk.list()).hasSizeLessThanOrEqualTo(9);
+        assertThat(disk.filesWithData()).hasSizeLessThanOrEqualTo(9);
         node.kill();
         node = world.start("broker", disk);
-        List<Startup.Found> found = world.await(Startup.load(node, disk, StorageTuning.SMALL.ioBytes()));
+        List<Startup.Found> found =
+                world.await(Startup.load(node, disk, new EmptyFiles(disk), StorageTuning.SMALL.ioBytes()));
         assertThat(found).flatMap(file -> file.index().extents()).hasSizeLessThanOrEqualTo(9 * SHARDS);
         store = open();
         for (Block block : written) {
@@ -72,16 +78,16 @@ class LongHistoryTest {
     void theOldestFilesDieWithoutBeingCopiedButALaggardPinsLittle() {
         fill(0, 4);
         world.runFor(SETTLED);
-        List<String> oldest = disk.list();
+        List<String> oldest = disk.filesWithData();
         fill(1, 160);
         world.runFor(Duration.ofMinutes(1));
-        List<String> all = disk.list();
+        List<String> all = disk.filesWithData();
         for (int shard = 0; shard < SHARDS; shard++) {
-            assertThat(disk.list()).isEqualTo(all);
+            assertThat(disk.filesWithData()).isEqualTo(all);
             dead.add(new SegmentId(shard, 1, 0));
             world.runFor(SETTLED);
         }
-        assertThat(disk.list()).isSubsetOf(all).doesNotContainAnyElementsOf(oldest);
+        assertThat(disk.filesWithData()).isSubsetOf(all).doesNotContainAnyElementsOf(oldest);
 
         long usedBytes = disk.usedBytes();
         IntStream.range(1, SHARDS).forEach(shard -> dead.add(new SegmentId(shard, 1, 1)));
@@ -114,6 +120,6 @@ class LongHistoryTest {
         assertThat(fatesAsked).isBetween(1, 2600);
         blocks.forEach(block -> dead.add(block.segment()));
         world.runFor(SETTLED);
-        assertThat(disk.list()).isEmpty();
+        assertThat(disk.filesWithData()).isEmpty();
     }
 }

@@ -24,7 +24,8 @@ final class PrefetcherTest {
             world.start("broker", disk),
             disk,
             new StorageTuning(FILE_BYTES, 8 << 10, 1 << 20, 0, Duration.ZERO, never, never, 1, 1),
-            segment -> false));
+            segment -> false,
+            () -> Duration.ofDays(1)));
 
     PrefetcherTest() {
         for (int round = 0; round < ROUNDS; round++) {

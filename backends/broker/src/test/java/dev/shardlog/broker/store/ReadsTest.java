@@ -30,7 +30,8 @@ final class ReadsTest {
             node,
             disk,
             new StorageTuning(1 << 20, 8 << 10, 1 << 20, 0, Duration.ZERO, NEVER, NEVER, 1, 1),
-            segment -> false));
+            segment -> false,
+            () -> Duration.ofDays(1)));
 
     private byte[] storeBlockOf(int payloadBytes) {
         Block block = Block.of(SEGMENT, 0, 1, new byte[payloadBytes]);

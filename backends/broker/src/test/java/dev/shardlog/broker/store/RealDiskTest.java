@@ -8,6 +8,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Disk;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,7 +52,8 @@ class RealDiskTest {
     }
 
     private static BlockStore open(EventLoop loop, Disk disk) throws Exception {
-        return loop.call(() -> BlockStore.open(loop, disk, StorageTuning.SMALL, segment -> false))
+        return loop.call(() ->
+                        BlockStore.open(loop, disk, StorageTuning.SMALL, segment -> false, () -> Duration.ofDays(1)))
                 .get();
     }
 

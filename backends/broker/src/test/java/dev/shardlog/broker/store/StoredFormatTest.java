@@ -48,7 +48,8 @@ class StoredFormatTest {
                 node.kill();
             }
             node = world.start("broker", disk);
-            store = world.await(BlockStore.open(node, disk, StorageTuning.SMALL, segment -> false));
+            store = world.await(
+                    BlockStore.open(node, disk, StorageTuning.SMALL, segment -> false, () -> Duration.ofDays(1)));
         }
 
         void write(List<Block> blocks) {
