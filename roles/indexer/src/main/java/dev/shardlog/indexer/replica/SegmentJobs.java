@@ -82,6 +82,7 @@ public final class SegmentJobs {
     private final FieldMemory.Share fields;
     private final IndexerMemory.Part memory;
     private final Trigger refreshSoon;
+    private final NoteEraser notes;
     private final long bufferBytes;
     private long unfrozenBytes;
     private long triedAsideNs;
@@ -116,6 +117,8 @@ public final class SegmentJobs {
         this.triedAsideNs = around.loop().nowNs() - ASIDE_RETRY.toNanos();
         this.compactedNs = triedAsideNs;
         this.bufferBytes = bufferBytes;
+        this.notes = new NoteEraser(around.loop(), replica, applier);
+        store.jobs().setClock(around.erasureClock(store));
         this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
             due = true;
             refresh();
@@ -124,14 +127,18 @@ public final class SegmentJobs {
 
     /** Hears how the store stands after a round of applying. */
     void update(Standing standing) {
-        unfrozenBytes = standing.unfrozenBytes();
+        noteUnfrozen(standing.unfrozenBytes());
+        if (standing.installed()) {
+            planMerges();
+        }
+    }
+
+    private void noteUnfrozen(long bytes) {
+        unfrozenBytes = bytes;
         if (unfrozenBytes > 0) {
             refreshSoon.request();
         }
         refresh();
-        if (standing.installed()) {
-            planMerges();
-        }
     }
 
     void assign(Duties duties) {
@@ -258,6 +265,8 @@ public final class SegmentJobs {
         if (closed || planning || idleMergeWorkers.isEmpty()) {
             return;
         }
+        notes.tick(this::noteUnfrozen);
+        store.jobs().setClock(around.erasureClock(store));
         planning = true;
         store.jobs().limitMerges(around.fields().mostFieldsInMergeNow());
         int most = idleMergeWorkers.size();
@@ -320,7 +329,7 @@ public final class SegmentJobs {
             jobs.add(new Due(remnant, true, Map.of()));
         }
         for (int planned = 0; jobs.size() < most; planned++) {
-            SegmentJob job = planned < merges ? nextMerge(compacting, largest) : null;
+            SegmentJob job = planned < merges ? nextMerge(compacting, largest, early) : null;
             boolean inverting = job == null && (early || store.jobs().isOverdueForRelief());
             job = inverting ? store.jobs().nextRelief() : job;
             if (job == null) {
@@ -331,9 +340,10 @@ public final class SegmentJobs {
         return jobs;
     }
 
-    private @Nullable SegmentJob nextMerge(Compacting compacting, long largest) throws IOException {
+    private @Nullable SegmentJob nextMerge(Compacting compacting, long largest, boolean leads) throws IOException {
         SegmentJob job =
                 compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
+        job = job == null ? store.jobs().nextErasure(!leads) : job;
         return job == null ? store.jobs().nextMerge(largest) : job;
     }
 

@@ -1,14 +1,20 @@
 package dev.shardlog.indexer.resources;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.ErasureClock;
+import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.apply.RecentSources;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.segments.SegmentExchange;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 
@@ -37,4 +43,13 @@ public record IndexerContext(
         Worker chores,
         Worker wideMerges,
         LongAdder uploadedBytes,
-        Logger rejected) {}
+        Logger rejected) {
+    /** Says when a store's segments, and its snapshot, are written again without what has been deleted. */
+    public ErasureClock erasureClock(IndexStore store) {
+        ClusterState state = metadata.state();
+        Duration retention = Duration.ofMillis(state.settings().retentionMillis());
+        return new ErasureClock(
+                ElapsedTime.millis(state),
+                Erasure.period(retention, store.tally().bytes()).toMillis());
+    }
+}

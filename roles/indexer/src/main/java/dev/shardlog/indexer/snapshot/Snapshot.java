@@ -2,6 +2,7 @@ package dev.shardlog.indexer.snapshot;
 
 import static dev.shardlog.query.messages.ReplayMessages.UNREADABLE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Bases;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * @param unreadable whether it counts as damaged only because the store failed to serve an object, which may yet be sound
  * @param lineage that of its files; null if an earlier release uploaded it
  * @param documents how many its files hold, for choosing between two lineages
+ * @param renewedMillis the elapsed time of the last upload that inherited no pack with several files. Such packs keep the bytes of files that have gone
+ * @param segments a digest of its segments' ids if it was such an upload itself, and otherwise 0
  */
 public record Snapshot(
         String uploader,
@@ -42,7 +45,9 @@ public record Snapshot(
         boolean damaged,
         boolean unreadable,
         @Nullable String lineage,
-        long documents) {
+        long documents,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long renewedMillis,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long segments) {
     public static final String PREFIX = SnapshotPointers.PREFIX;
 
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
@@ -117,7 +122,16 @@ public record Snapshot(
     }
 
     private Snapshot asDamaged(Failure why) {
-        return new Snapshot(uploader, manifest, positions, true, why.label().equals(UNREADABLE), lineage, documents);
+        return new Snapshot(
+                uploader,
+                manifest,
+                positions,
+                true,
+                why.label().equals(UNREADABLE),
+                lineage,
+                documents,
+                renewedMillis,
+                segments);
     }
 
     /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a snapshot's files are. An upload joins its new files into one stream and cuts that into packs of equal size,
- * so it takes few requests. Files that an earlier upload holds stay where they are.
+ * so it takes few requests. A file that fills a pack has a stream to itself. Files that an earlier upload holds stay where they are.
  *
  * <pre>
  * | "SLSM": 4 | format: 4 | CRC32C of the rest: 4 | this record, in CBOR |
@@ -26,9 +26,15 @@ public record SnapshotManifest(List<Entry> files, @Nullable String key) {
     private static final int MAGIC = 0x534c534d;
     private static final int FORMAT = 1;
     private static final int HEADER_BYTES = 12;
+    private static final String ALONE = "_";
 
     /** A file that starts {@code offset} bytes into the stream of an upload. */
     public record Entry(IndexFiles.Identity file, String upload, int packBytes, long offset) {
+        /** Whether its packs hold nothing else, so that they go when it does. */
+        public boolean isAlone() {
+            return upload.contains(ALONE);
+        }
+
         /** The key of the pack with this byte of the file. */
         public String packAt(long at) {
             return packKey(upload, (offset + at) / packBytes);
@@ -38,6 +44,16 @@ public record SnapshotManifest(List<Entry> files, @Nullable String key) {
     /** Some files, which are stored under no key. */
     public SnapshotManifest(List<Entry> files) {
         this(files, null);
+    }
+
+    /** The name of the stream that an upload's file with this number has to itself. */
+    public static String streamOf(String upload, int number) {
+        return upload + ALONE + number;
+    }
+
+    /** Without the files that share their packs. */
+    public SnapshotManifest filesAlone() {
+        return new SnapshotManifest(files.stream().filter(Entry::isAlone).toList());
     }
 
     public static String packKey(String upload, long number) {

@@ -14,6 +14,8 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.AcceptedLosses;
+import dev.shardlog.index.store.ErasureClock;
+import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
@@ -134,7 +136,10 @@ public final class Snapshots {
                 || (current == null && state.layout().isBuilding(partition.id()))
                 || hasLastCopy(state, covered, replica.applied());
         wantedAsSeed = isOlderThanBuild(state.layout(), replica, covered);
-        boolean useful = isDamaged() || urgent || !Arrays.equals(replica.applied(), covered);
+        boolean useful = isDamaged()
+                || urgent
+                || !Arrays.equals(replica.applied(), covered)
+                || mayHoldDeleted(state, replica.store());
         if (useful) {
             if (loop.hasElapsed(usefulNs, PAUSE)) {
                 shareOfPeriod = loop.random().nextDouble();
@@ -150,6 +155,28 @@ public final class Snapshots {
                 && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
         }
+    }
+
+    /** With no further write, a snapshot would keep for good the segments that have since been erased, and the rest of its packs. */
+    private boolean mayHoldDeleted(ClusterState state, IndexStore store) {
+        return current != null
+                && around.erasureClock(store).hasPassedSince(current.renewedMillis())
+                && isFirstUploader(state)
+                && current.segments() != digestOf(store.segmentSizes().keySet().stream());
+    }
+
+    private boolean isFirstUploader(ClusterState state) {
+        return uploaders(state).indexOf(around.name()) == 0;
+    }
+
+    /** Never 0. */
+    private static long digestOf(Stream<String> segments) {
+        return segments.sorted()
+                                .flatMapToInt(String::chars)
+                                .asLongStream()
+                                .reduce(0, (sum, letter) -> sum * 1_000_003 + letter)
+                        << 1
+                | 1;
     }
 
     /** Whether it has applied writes that neither the snapshot nor the log has. */
@@ -213,7 +240,15 @@ public final class Snapshots {
     }
 
     private void sweepSoon() {
-        if (current != null && current.uploader().equals(around.name())) {
+        if (current != null
+                && (current.uploader().equals(around.name())
+                        || isFirstUploader(around.metadata().state()))) {
+            sweepLater();
+        }
+    }
+
+    private void sweepLater() {
+        if (current != null) {
             Snapshot kept = current;
             long keptVersion = version;
             loop.schedule(SWEEP_DELAY, () -> sweep(kept, keptVersion));
@@ -270,6 +305,9 @@ public final class Snapshots {
         long replaces = version;
         long moves = around.metadata().state().versionOf(SnapshotPointers.MOVES);
         Snapshot base = current;
+        ErasureClock clock = around.erasureClock(replica.store());
+        boolean renews = base == null || clock.hasPassedSince(base.renewedMillis());
+        long renewedMillis = base == null || renews ? clock.nowMillis() : base.renewedMillis();
 
         String name = Snapshot.uploadsAfter(partition, replaces)
                 + "-%016x".formatted(loop.random().nextLong());
@@ -277,15 +315,26 @@ public final class Snapshots {
                 reusable()
                         .thenCompose(previous -> replica.pin()
                                 .thenCompose(pin -> publish(
-                                        new Upload(around, objects, replica, name, pin, previous),
+                                        new Upload(
+                                                around,
+                                                objects,
+                                                replica,
+                                                name,
+                                                pin,
+                                                renews ? previous.filesAlone() : previous),
                                         pin,
                                         replica.store().lineage(),
+                                        renewedMillis,
                                         replaces,
                                         moves))),
                 state -> finish(null),
                 failure -> {
                     if (base != null && failure.kind() == Failure.Kind.GONE) {
                         base.markDamaged(around, partition, failure);
+                    }
+                    if (failure.kind() == Failure.Kind.CONFLICT) {
+                        // The winner's sweep may be over, and no other may come.
+                        sweepLater();
                     }
                     finish(failure);
                 });
@@ -307,9 +356,17 @@ public final class Snapshots {
     }
 
     private CompletableFuture<ClusterState> publish(
-            Upload upload, IndexStore.Pin pin, String lineage, long replaces, long moves) {
+            Upload upload, IndexStore.Pin pin, String lineage, long renewedMillis, long replaces, long moves) {
         Snapshot next = new Snapshot(
-                around.name(), upload.manifestKey(), pin.positions(), false, false, lineage, pin.documents());
+                around.name(),
+                upload.manifestKey(),
+                pin.positions(),
+                false,
+                false,
+                lineage,
+                pin.documents(),
+                renewedMillis,
+                upload.isRenewal() ? digestOf(IndexFiles.segmentsAmong(pin.files())) : 0);
         lastUploadBytes = upload.totalBytes();
         return upload.run()
                 .whenComplete((stored, error) -> {

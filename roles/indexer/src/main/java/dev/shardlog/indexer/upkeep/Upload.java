@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,10 +34,14 @@ final class Upload {
     private final IndexStore.Pin pin;
     private final String name;
     private final SnapshotManifest manifest;
-    private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
+    private final Deque<SnapshotManifest.Entry> unsent = new ArrayDeque<>();
     private final Deque<IndexFiles.Identity> reused = new ArrayDeque<>();
     private final List<String> keys = new ArrayList<>();
     private final long totalBytes;
+
+    /** The length of the stream that the small files share. */
+    private final long sharedBytes;
+
     private long sentOfFile;
 
     /** @param name the start of its objects' keys, never used before */
@@ -55,20 +60,37 @@ final class Upload {
         Map<IndexFiles.Identity, SnapshotManifest.Entry> stored = new HashMap<>();
         previous.files().forEach(entry -> stored.put(entry.file(), entry));
         List<SnapshotManifest.Entry> entries = new ArrayList<>();
+        int packBytes = around.tuning().packBytes();
         long offset = 0;
         for (IndexFiles.Identity file : pin.files()) {
             SnapshotManifest.Entry entry = stored.get(file);
-            if (entry == null) {
-                entry = new SnapshotManifest.Entry(file, name, around.tuning().packBytes(), offset);
-                unsent.add(file);
-                offset += file.length();
-            } else {
+            if (entry != null) {
                 reused.add(file);
+            } else if (file.length() >= packBytes) {
+                entry = new SnapshotManifest.Entry(file, SnapshotManifest.streamOf(name, entries.size()), packBytes, 0);
+            } else {
+                entry = new SnapshotManifest.Entry(file, name, packBytes, offset);
+                offset += file.length();
             }
             entries.add(entry);
         }
-        this.totalBytes = offset;
+        entries.stream()
+                .filter(this::isOwn)
+                .sorted(Comparator.comparing(SnapshotManifest.Entry::upload))
+                .forEach(unsent::add);
+        this.sharedBytes = offset;
+        this.totalBytes =
+                unsent.stream().mapToLong(entry -> entry.file().length()).sum();
         this.manifest = new SnapshotManifest(entries, manifestKey());
+    }
+
+    private boolean isOwn(SnapshotManifest.Entry entry) {
+        return entry.upload().startsWith(name);
+    }
+
+    /** Whether its packs hold nothing but its own files. */
+    boolean isRenewal() {
+        return manifest.files().stream().allMatch(entry -> isOwn(entry) || entry.isAlone());
     }
 
     String manifestKey() {
@@ -85,9 +107,9 @@ final class Upload {
     }
 
     CompletableFuture<Done> run() {
-        return checkReused().thenCompose(sound -> sendFrom(0)).whenComplete((done, error) -> {
+        return checkReused().thenCompose(sound -> sendNext()).whenComplete((done, error) -> {
             reused.forEach(this::unpin);
-            unsent.forEach(this::unpin);
+            unsent.forEach(entry -> unpin(entry.file()));
         });
     }
 
@@ -99,42 +121,45 @@ final class Upload {
     private CompletableFuture<Done> checkReused() {
         return reused.isEmpty()
                 ? Done.now()
-                : replica.run(around.chores(), () -> finishFirst(reused)).thenCompose(sound -> checkReused());
+                : replica.run(around.chores(), () -> checkFirstReused()).thenCompose(sound -> checkReused());
     }
 
-    /** Cleanup will trust this snapshot, so local damage must not get into it. */
-    private Done finishFirst(Deque<IndexFiles.Identity> files) throws IOException {
-        IndexFiles.Identity file = files.getFirst();
-        if (!IndexFiles.holds(replica.store().folder(), file)) {
-            throw new CorruptIndexException("it fails its checksum", file.name());
-        }
-        unpin(files.removeFirst());
+    private Done checkFirstReused() throws IOException {
+        check(reused.getFirst());
+        unpin(reused.removeFirst());
         return Done.DONE;
     }
 
-    private CompletableFuture<Done> sendFrom(long number) {
-        int packBytes = around.tuning().packBytes();
-        long left = totalBytes - number * packBytes;
-        if (left <= 0) {
+    /** Cleanup will trust this snapshot, so local damage must not get into it. */
+    private void check(IndexFiles.Identity file) throws IOException {
+        if (!IndexFiles.holds(replica.store().folder(), file)) {
+            throw new CorruptIndexException("it fails its checksum", file.name());
+        }
+    }
+
+    private CompletableFuture<Done> sendNext() {
+        SnapshotManifest.Entry next = unsent.peekFirst();
+        if (next == null) {
             return checkInherited().thenCompose(stored -> put(manifestKey(), manifest.encode()));
         }
-        return replica.run(around.chores(), () -> fill(new byte[(int) Math.min(left, packBytes)]))
-                .thenCompose(pack -> put(SnapshotManifest.packKey(name, number), pack))
-                .thenCompose(sent -> sendFrom(number + 1));
+        String key = next.packAt(sentOfFile);
+        long left = (next.isAlone() ? next.file().length() : sharedBytes - next.offset()) - sentOfFile;
+        return replica.run(around.chores(), () -> fill(new byte[(int) Math.min(left, next.packBytes())]))
+                .thenCompose(pack -> put(key, pack))
+                .thenCompose(sent -> sendNext());
     }
 
     /** Cleanup will trust this snapshot, so the older objects that it needs must still be there at its end. */
     private CompletableFuture<Done> checkInherited() {
-        SnapshotManifest inherited = new SnapshotManifest(manifest.files().stream()
-                .filter(entry -> !entry.upload().equals(name))
-                .toList());
+        SnapshotManifest inherited = new SnapshotManifest(
+                manifest.files().stream().filter(entry -> !isOwn(entry)).toList());
         return objects.requireAll(inherited.packKeys());
     }
 
     private byte[] fill(byte[] pack) throws IOException {
         Directory folder = replica.store().folder();
         for (int filled = 0; filled < pack.length; ) {
-            IndexFiles.Identity file = unsent.getFirst();
+            IndexFiles.Identity file = unsent.getFirst().file();
             int length = (int) Math.min(pack.length - filled, file.length() - sentOfFile);
             try (IndexInput in = folder.openInput(file.name(), IOContext.READONCE)) {
                 in.seek(sentOfFile);
@@ -143,7 +168,8 @@ final class Upload {
             filled += length;
             sentOfFile += length;
             if (sentOfFile == file.length()) {
-                finishFirst(unsent);
+                check(file);
+                unpin(unsent.removeFirst().file());
                 sentOfFile = 0;
             }
         }

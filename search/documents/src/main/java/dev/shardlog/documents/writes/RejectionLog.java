@@ -35,6 +35,7 @@ public final class RejectionLog {
 
     private @Nullable RejectionPage newest;
     private boolean unsaved;
+    private long trimmedTo;
 
     RejectionLog(Notes notes) throws IOException {
         this.notes = notes;
@@ -82,16 +83,25 @@ public final class RejectionLog {
         unsaved |= newest != null && newest.forget(scope);
     }
 
-    /** Forgets the pages that lie wholly below the oldest position that the log keeps. */
+    /** Forgets those below the oldest position that the log keeps, in the notes too. */
     public void trim(long head) throws IOException {
+        if (head == trimmedTo && !unsaved) {
+            return;
+        }
+        trimmedTo = head;
         long first = head / RejectionPage.POSITIONS;
         for (long number : older.headMap(first).keySet()) {
             notes.keep(idOf(number), null);
         }
         older.headMap(first).clear();
-        if (newest != null && newest.number() < first) {
-            newest = null;
+        RejectionPage oldest = older.containsKey(first) ? page(first) : null;
+        if (oldest != null && oldest.forgetBelow(head)) {
+            var _ = store(oldest);
+        }
+        if (newest != null && (newest.number() < first || newest.forgetBelow(head))) {
+            newest = newest.number() < first ? null : newest;
             unsaved = true;
+            save();
         }
     }
 

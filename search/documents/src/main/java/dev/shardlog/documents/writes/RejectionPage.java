@@ -79,6 +79,25 @@ record RejectionPage(
         return groups.removeIf(group -> group.scope.equals(scope));
     }
 
+    /** Returns whether it had any before this position. */
+    boolean forgetBelow(long position) {
+        int first = Math.clamp(position - start(), 0, POSITIONS);
+        boolean had = false;
+        for (Group group : groups) {
+            while (!group.ranges.isEmpty() && group.ranges.getFirst() < first) {
+                had = true;
+                if (group.ranges.get(1) <= first) {
+                    group.ranges.subList(0, 2).clear();
+                } else {
+                    group.ranges.set(0, first);
+                }
+            }
+        }
+        groups.removeIf(group -> group.ranges.isEmpty());
+        examples.keySet().removeIf(offset -> offset < first);
+        return had;
+    }
+
     long count(long from, Predicate<String> indexes) {
         long count = 0;
         for (Group group : chosen(indexes)) {

@@ -278,6 +278,20 @@ class EffectsTest {
         assertThat(shard.stored).containsOnlyKeys("shop/a");
     }
 
+    @Test
+    void rejectionsThatTheLogHasLeftBehindLeaveTheirPage() throws IOException {
+        RejectionLog log = shard.notes.rejections();
+        for (int position : List.of(3, 4, 5, RejectionPage.POSITIONS + 1, RejectionPage.POSITIONS + 2)) {
+            log.add(position, "shop", "id-" + position, "bad");
+        }
+        for (int head : List.of(5, RejectionPage.POSITIONS + 2)) {
+            log.trim(head);
+            assertThat(log.list(0, index -> true, 1))
+                    .containsExactly(new Rejection(0, head, "shop", "id-" + head, "bad"));
+        }
+        assertThat(new RejectionLog(shard.notes).count(0, null)).isOne();
+    }
+
     /** A token that may only write can ask for the reason. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

@@ -3,8 +3,9 @@ package dev.shardlog.index.sources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
-/** Chooses the dictionary of a partition's new segments, and trains another when the texts have drifted. Any thread may call. */
+/** Chooses the dictionary of a partition's new segments, and trains another when the texts have drifted or it is old. Any thread may call. */
 public final class Dictionaries {
     /** A segment with less text would not earn back the dictionary that it has to carry. */
     private static final long LEAST_TEXT_BYTES = 256 << 10;
@@ -20,12 +21,37 @@ public final class Dictionaries {
         byte[] get(int index) throws IOException;
     }
 
+    /** A dictionary, and what carrying it does to a segment's vintage. */
+    public record Choice(Dictionary dictionary, Vintage vintage) {}
+
+    private long trainedMillis;
     private Dictionary current = Dictionary.NONE;
     private double usualRatio;
     private long uncheckedBytes = BYTES_BETWEEN_CHECKS;
 
-    /** For a segment of so many texts, with so many bytes in all. */
-    public synchronized Dictionary choose(int count, long bytes, Texts texts) throws IOException {
+    /** One that is made of these texts alone. */
+    public static Choice ownOf(int count, long bytes, Texts texts, long nowMillis) throws IOException {
+        return new Choice(new Dictionaries().pick(count, bytes, texts, nowMillis), new Vintage(nowMillis, false));
+    }
+
+    /**
+     * For a segment of so many texts, with so many bytes in all.
+     *
+     * @param isOld whether one that was trained at a time is given up
+     */
+    public synchronized Choice choose(int count, long bytes, Texts texts, long nowMillis, LongPredicate isOld)
+            throws IOException {
+        if (!current.isSameAs(Dictionary.NONE) && isOld.test(trainedMillis)) {
+            current = Dictionary.NONE;
+            usualRatio = 0;
+            uncheckedBytes = BYTES_BETWEEN_CHECKS;
+        }
+        Dictionary picked = pick(count, bytes, texts, nowMillis);
+        boolean borrows = !picked.isSameAs(Dictionary.NONE);
+        return new Choice(picked, new Vintage(borrows ? trainedMillis : nowMillis, borrows));
+    }
+
+    private Dictionary pick(int count, long bytes, Texts texts, long nowMillis) throws IOException {
         if (bytes < LEAST_TEXT_BYTES) {
             return Dictionary.NONE;
         }
@@ -49,6 +75,7 @@ public final class Dictionaries {
         List<byte[]> apart = samples.subList(0, checked);
         if (checked > 0 && current.ratioOn(apart) > DRIFT * usualRatio) {
             current = Dictionary.trainedOn(samples.subList(checked, samples.size()));
+            trainedMillis = nowMillis;
             usualRatio = current.ratioOn(apart);
         }
         return current;

@@ -23,7 +23,7 @@ import org.apache.lucene.store.RandomAccessInput;
  * record    | dictionary's number: 1 | the row's length if it is compressed, or 0: 3 | row | compressed text |
  * places    for each record, and for the end of the last: | its start: 5 | its length without the text: 3 |
  * keys      a hash table with linear probing, 4 bytes a slot: | bits of the key's hash | document's number + 1 |
- * summary   the segment's id, counts, the positions, and the dictionaries
+ * summary   the segment's id, counts, the positions, the dictionaries, and since 0.7.0 the {@link Vintage}
  * </pre>
  */
 public final class SourceFile implements Closeable {
@@ -44,12 +44,14 @@ public final class SourceFile implements Closeable {
     private final int numberMask;
     private final Map<Integer, Long> positions = new TreeMap<>();
     private final List<Dictionary> dictionaries = new ArrayList<>();
+    private final Vintage vintage;
 
     /** Takes over the input, which must be the file of the segment with this id. */
     public SourceFile(IndexInput in, String id) throws IOException {
         this.in = in;
         CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
-        in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
+        long summaryEnd = in.length() - CodecUtil.footerLength() - Long.BYTES;
+        in.seek(summaryEnd);
         in.seek(in.readLong());
         if (!in.readString().equals(id)) {
             throw new CorruptIndexException("it is another segment's", in);
@@ -68,6 +70,17 @@ public final class SourceFile implements Closeable {
             in.readBytes(bytes, 0, bytes.length);
             dictionaries.add(bytes.length == 0 ? Dictionary.NONE : Dictionary.shared(bytes));
         }
+        this.vintage = in.getFilePointer() < summaryEnd
+                ? new Vintage(in.readVLong(), in.readByte() != 0)
+                : new Vintage(0, hasDictionary());
+    }
+
+    public Vintage vintage() {
+        return vintage;
+    }
+
+    public boolean hasDictionary() {
+        return dictionaries.stream().anyMatch(dictionary -> !dictionary.isSameAs(Dictionary.NONE));
     }
 
     static int slotsFor(int documents) {

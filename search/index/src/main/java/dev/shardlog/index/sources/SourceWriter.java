@@ -112,7 +112,7 @@ public final class SourceWriter implements Closeable {
         out.writeBytes(packs ? packed : row.bytes(), length);
     }
 
-    public void finish(String id, Map<Integer, Long> positions) throws IOException {
+    public void finish(String id, Map<Integer, Long> positions, Vintage vintage) throws IOException {
         Invariants.require(added > 0 && added == places.length - 1, "a segment has the documents that were announced");
         places[added] = out.getFilePointer() << SourceFile.ROW_BITS;
         long placesAt = out.alignFilePointer(Long.BYTES);
@@ -137,6 +137,8 @@ public final class SourceWriter implements Closeable {
             out.writeVInt(dictionary.bytes().length);
             out.writeBytes(dictionary.bytes(), dictionary.bytes().length);
         }
+        out.writeVLong(vintage.sinceMillis());
+        out.writeByte((byte) (vintage.borrows() ? 1 : 0));
         out.writeLong(summaryAt);
         CodecUtil.writeFooter(out);
     }

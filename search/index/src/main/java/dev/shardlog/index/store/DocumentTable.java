@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
@@ -232,12 +233,17 @@ final class DocumentTable implements Documents {
 
     @Override
     public void purge(int shard, String scope, long beforeMicros) throws IOException {
+        remove(shard, scope, beforeMicros == EVERYTHING ? null : row -> Notes.hasExpired(row.seqNo(), beforeMicros));
+    }
+
+    /** @param chosen null for all, which spares reading their rows */
+    void remove(int shard, String scope, @Nullable Predicate<Row> chosen) throws IOException {
         last = null;
         long removed = 0;
         List<Pending> doomed = (scope.equals(Notes.INDEX) ? pending.notes() : pending.all())
                 .stream()
                         .filter(each -> each.shard == shard && each.row.scope().equals(scope))
-                        .filter(each -> beforeMicros == EVERYTHING || Notes.hasExpired(each.row.seqNo(), beforeMicros))
+                        .filter(each -> chosen == null || chosen.test(each.row))
                         .toList();
         for (Pending each : doomed) {
             delete(new Found(each.row, each, null, readBytes));
@@ -246,9 +252,7 @@ final class DocumentTable implements Documents {
         for (TableSegment segment : shown.segments()) {
             DocIdSetIterator docs = segment.stored.documentsOf(shard, scope);
             for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-                if (segment.live.get(doc)
-                        && (beforeMicros == EVERYTHING
-                                || Notes.hasExpired(segment.rowOf(doc).seqNo(), beforeMicros))) {
+                if (segment.live.get(doc) && (chosen == null || chosen.test(segment.rowOf(doc)))) {
                     shown.kill(segment, doc);
                     removed++;
                 }

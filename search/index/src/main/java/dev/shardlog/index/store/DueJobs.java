@@ -2,6 +2,9 @@ package dev.shardlog.index.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.OutcomeNotes;
+import dev.shardlog.index.store.SegmentPlanner.Purpose;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -94,13 +97,32 @@ public final class DueJobs {
 
     /** The same, of those that write at most so many bytes. One that frees a bloated disk may write any number. */
     public @Nullable SegmentJob nextMerge(long mostBytes) throws IOException {
-        SegmentJob job =
-                merge(planner.dueReclaim(rules.isBloated(shown.segments()) ? Long.MAX_VALUE : mostBytes), true);
+        SegmentJob job = merge(
+                planner.dueReclaim(rules.isBloated(shown.segments()) ? Long.MAX_VALUE : mostBytes), Purpose.RECLAIM);
         long budget = shown.mostChangedBytes();
         if (job == null && budget < options.changedBytes()) {
-            job = merge(planner.dueUnloading(budget + options.changedBytes() / 8), false);
+            job = merge(planner.dueUnloading(budget + options.changedBytes() / 8), Purpose.JOIN);
         }
-        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, budget), false);
+        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, budget), Purpose.JOIN);
+    }
+
+    /** Any thread may call. */
+    public void setClock(ErasureClock clock) {
+        planner.setClock(clock);
+    }
+
+    /**
+     * Writes a segment again without what has been deleted or overwritten. Null if none is due.
+     *
+     * @param patient whether another copy should bring the result
+     */
+    public @Nullable SegmentJob nextErasure(boolean patient) throws IOException {
+        return merge(planner.dueErasure(patient), Purpose.ERASE);
+    }
+
+    /** Removes the notes of a shard's outcomes below a position. No write's verdict depends on them. */
+    public void forgetOutcomes(int shard, long below) throws IOException {
+        table.remove(shard, Notes.INDEX, row -> OutcomeNotes.isBelow(row.id(), below));
     }
 
     /**
@@ -114,7 +136,7 @@ public final class DueJobs {
         }
         Compaction best = planner.bestCompaction();
         compact = best.segments().isEmpty() && !hasRemnant();
-        return urgent || best.worthwhile() ? merge(best.segments(), false) : null;
+        return urgent || best.worthwhile() ? merge(best.segments(), Purpose.JOIN) : null;
     }
 
     /** Whether {@link #nextCompaction} has found nothing to merge among the present segments. Any thread may call. */
@@ -122,12 +144,12 @@ public final class DueJobs {
         return compact;
     }
 
-    private @Nullable SegmentJob merge(List<TableSegment> inputs, boolean reclaims) throws IOException {
+    private @Nullable SegmentJob merge(List<TableSegment> inputs, Purpose purpose) throws IOException {
         if (inputs.isEmpty()) {
             return null;
         }
         shown.publish();
-        return planner.merge(inputs, reclaims, store.acquire(), store.byShard(store.searchable()));
+        return planner.merge(inputs, purpose, store.acquire(), store.byShard(store.searchable()));
     }
 
     /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexFormatTooNewException;
@@ -88,5 +89,14 @@ public final class IndexFiles {
                 folder.deleteFile(name);
             }
         }
+    }
+
+    /** The ids of the segments that these files belong to. */
+    public static Stream<String> segmentsAmong(List<Identity> files) {
+        String suffix = SegmentFolder.prefixOf("") + StoredSegment.SOURCES;
+        return files.stream()
+                .map(Identity::name)
+                .filter(name -> name.endsWith(suffix))
+                .map(name -> name.substring(0, name.length() - suffix.length()));
     }
 }

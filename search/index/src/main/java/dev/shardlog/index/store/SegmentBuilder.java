@@ -6,10 +6,11 @@ import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.postings.SegmentCodec;
 import dev.shardlog.index.sources.Dictionaries;
-import dev.shardlog.index.sources.Dictionary;
+import dev.shardlog.index.sources.Dictionaries.Choice;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import dev.shardlog.index.sources.SourceWriter;
+import dev.shardlog.index.sources.Vintage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,8 @@ final class SegmentBuilder {
     private final Dictionaries dictionaries = new Dictionaries();
     private final AtomicLong openFields = new AtomicLong();
 
+    volatile ErasureClock clock = ErasureClock.STOPPED;
+
     SegmentBuilder(SharedFiles files, LiveColumns columns) {
         this.files = files;
         this.columns = columns;
@@ -80,7 +83,7 @@ final class SegmentBuilder {
         long bytes = inputs.stream()
                 .mapToLong(input -> (long) input.row().bytes().length + input.text().length)
                 .sum();
-        Dictionary dictionary = dictionaries.choose(
+        Choice dictionary = choose(
                 inputs.size(),
                 bytes,
                 index -> SourceWriter.sampleOf(
@@ -98,21 +101,37 @@ final class SegmentBuilder {
         });
     }
 
-    /** The live documents keep their order, and their changes become part of them. */
-    StoredSegment merge(String id, List<Part> parts, Map<Integer, Long> positions) throws IOException {
+    /**
+     * The live documents keep their order, and their changes become part of them. Their texts are copied with their
+     * dictionaries, unless it {@code erases} or those are due to go. Then they are compressed again, by one of their own.
+     */
+    StoredSegment merge(String id, List<Part> parts, Map<Integer, Long> positions, boolean erases) throws IOException {
+        int all = parts.stream().mapToInt(part -> part.segment().documents()).sum();
+        long bytes = parts.stream()
+                .mapToLong(part -> (long) ((double) part.segment().sources().plainBytes()
+                        * part.leaf().liveCount()
+                        / part.segment().documents()))
+                .sum();
+        Dictionaries.Texts texts = index -> sampleOf(parts, index);
+        Vintage carried = carriedBy(parts);
+        boolean afresh = erases || clock.hasPassedSince(carried.sinceMillis());
+        Choice chosen = afresh ? Dictionaries.ownOf(all, bytes, texts, clock.nowMillis()) : choose(all, bytes, texts);
         int documents = parts.stream().mapToInt(part -> part.leaf().liveCount()).sum();
         return write(
                 id,
                 documents,
-                dictionaryFor(parts),
+                afresh
+                        ? chosen
+                        : new Choice(chosen.dictionary(), chosen.vintage().and(carried)),
                 positions,
                 (index, sources, folder) -> PageCache.passingThrough(() -> {
-                    copy(parts, index, sources);
+                    copy(parts, index, sources, afresh);
                     copyChildren(parts, folder);
                 }));
     }
 
-    private static void copy(List<Part> parts, IndexWriter index, SourceWriter sources) throws IOException {
+    private static void copy(List<Part> parts, IndexWriter index, SourceWriter sources, boolean afresh)
+            throws IOException {
         List<CodecReader> readers = new ArrayList<>();
         for (Part part : parts) {
             readers.add(SlowCodecReaderWrapper.wrap(new LiveFields(part.leaf().current())));
@@ -120,7 +139,12 @@ final class SegmentBuilder {
             DocIdSetIterator docs = new BitSetIterator(part.leaf().live(), 0);
             for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
                 SourceFile.Entry entry = reader.entry(doc);
-                sources.copy(part.changed().rowOf(doc, entry), entry);
+                Row row = part.changed().rowOf(doc, entry);
+                if (afresh) {
+                    sources.add(row, entry.text(row));
+                } else {
+                    sources.copy(row, entry);
+                }
             }
         }
         index.addIndexes(readers.toArray(CodecReader[]::new));
@@ -169,38 +193,52 @@ final class SegmentBuilder {
                         .setCommitOnClose(false));
     }
 
-    private Dictionary dictionaryFor(List<Part> parts) throws IOException {
-        List<SourceFile> all =
-                parts.stream().map(part -> part.segment().sources()).toList();
-        return dictionaries.choose(
-                all.stream().mapToInt(SourceFile::documents).sum(),
-                all.stream().mapToLong(SourceFile::plainBytes).sum(),
-                index -> {
-                    int part = 0;
-                    int doc = index;
-                    for (; doc >= all.get(part).documents(); part++) {
-                        doc -= all.get(part).documents();
-                    }
-                    SourceFile.Entry entry = all.get(part).newReader().entry(doc);
-                    Row row = entry.row();
-                    return SourceWriter.sampleOf(row, entry.text(row));
-                });
+    private Choice choose(int count, long bytes, Dictionaries.Texts texts) throws IOException {
+        ErasureClock now = clock;
+        return dictionaries.choose(count, bytes, texts, now.nowMillis(), now.dividedBy(2)::hasPassedSince);
+    }
+
+    /** That of the dictionaries which a merge would take over from its inputs. */
+    private Vintage carriedBy(List<Part> parts) {
+        return parts.stream()
+                .map(part -> part.segment().sources())
+                .filter(SourceFile::hasDictionary)
+                .map(sources -> new Vintage(sources.vintage().sinceMillis(), true))
+                .reduce(new Vintage(clock.nowMillis(), false), Vintage::and);
+    }
+
+    /** A dictionary learns nothing of dead documents, or of rows that have been replaced. */
+    private static byte[] sampleOf(List<Part> parts, int index) throws IOException {
+        int doc = index;
+        for (Part part : parts) {
+            if (doc >= part.segment().documents()) {
+                doc -= part.segment().documents();
+            } else if (part.leaf().live().get(doc)) {
+                SourceFile.Entry entry = part.segment().sources().newReader().entry(doc);
+                Row row = part.changed().rowOf(doc, entry);
+                return SourceWriter.sampleOf(row, entry.text(row));
+            } else {
+                break;
+            }
+        }
+        return new byte[0];
     }
 
     private interface Filler {
         void fill(IndexWriter index, SourceWriter sources, SegmentFolder folder) throws IOException;
     }
 
-    private StoredSegment write(
-            String id, int documents, Dictionary dictionary, Map<Integer, Long> positions, Filler filler)
+    private StoredSegment write(String id, int documents, Choice choice, Map<Integer, Long> positions, Filler filler)
             throws IOException {
         SegmentFolder folder = new SegmentFolder(files, id, List.of());
         try {
             try (IndexWriter index = writerOf(folder);
                     SourceWriter sources = new SourceWriter(
-                            folder.createOutput(StoredSegment.SOURCES, IOContext.DEFAULT), documents, dictionary)) {
+                            folder.createOutput(StoredSegment.SOURCES, IOContext.DEFAULT),
+                            documents,
+                            choice.dictionary())) {
                 filler.fill(index, sources, folder);
-                sources.finish(id, positions);
+                sources.finish(id, positions, choice.vintage());
                 index.commit();
             }
             return open(id, folder.names());

@@ -28,7 +28,16 @@ final class SegmentPlanner {
     /** Beyond one for each gibibyte. Every search, and every new key, visits them all. */
     private static final int MOST_SEGMENTS = 100;
 
-    private record Merge(List<TableSegment> inputs, long bytes, boolean reclaims) {}
+    enum Purpose {
+        /** Fewer segments, or less heap. */
+        JOIN,
+        /** Disk. */
+        RECLAIM,
+        /** That deleted data leaves the disk, however little it is. */
+        ERASE
+    }
+
+    private record Merge(List<TableSegment> inputs, long bytes, Purpose purpose) {}
 
     /** A document to index again. */
     private record Again(int doc, Row row, @Nullable Mapping mapping, boolean setAside) {}
@@ -111,7 +120,7 @@ final class SegmentPlanner {
     /** Empty if no merge is due. */
     List<TableSegment> dueMerge(long mostBytes, long mostChangedBytes) {
         long running = merges.values().stream()
-                .filter(merge -> !merge.reclaims())
+                .filter(merge -> merge.purpose() == Purpose.JOIN)
                 .mapToLong(Merge::bytes)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -122,9 +131,22 @@ final class SegmentPlanner {
 
     /** One such merge runs at a time. It does not wait for the others, since under load there always are some. */
     List<TableSegment> dueReclaim(long mostBytes) {
-        return merges.values().stream().anyMatch(Merge::reclaims)
+        return isRunning(Purpose.RECLAIM) ? List.of() : rules.chooseToReclaim(shown.segments(), mostBytes);
+    }
+
+    /** One such merge runs at a time, and none while the disk is needed. */
+    List<TableSegment> dueErasure(boolean patient) {
+        return isRunning(Purpose.ERASE) || rules.isBloated(shown.segments())
                 ? List.of()
-                : rules.chooseToReclaim(shown.segments(), mostBytes);
+                : rules.chooseToErase(shown.segments(), builder.clock, patient);
+    }
+
+    void setClock(ErasureClock clock) {
+        builder.clock = clock;
+    }
+
+    private boolean isRunning(Purpose purpose) {
+        return merges.values().stream().anyMatch(merge -> merge.purpose() == purpose);
     }
 
     /** The segment with the most in loaded columns, which its merge frees. Empty unless all have more than so many bytes. */
@@ -155,9 +177,9 @@ final class SegmentPlanner {
     }
 
     /** Takes over a view that shows the table as it is now. */
-    SegmentJob merge(List<TableSegment> inputs, boolean reclaims, View view, Map<Integer, Long> searchable) {
+    SegmentJob merge(List<TableSegment> inputs, Purpose purpose, View view, Map<Integer, Long> searchable) {
         String id = files.newId();
-        merges.put(id, new Merge(inputs, MergeRules.bytesOf(inputs), reclaims));
+        merges.put(id, new Merge(inputs, MergeRules.bytesOf(inputs), purpose));
         List<SegmentBuilder.Part> parts = new ArrayList<>();
         // The largest come first, so that their dictionaries are the ones that are kept.
         for (View.Leaf leaf : view.leaves()) {
@@ -175,7 +197,7 @@ final class SegmentPlanner {
                 inputs.stream().mapToLong(input -> input.stored.fields()).sum());
         return new SegmentJob(fields, 0, Map.of(), none -> {
             try (view) {
-                return builder.merge(id, parts, searchable);
+                return builder.merge(id, parts, searchable, purpose == Purpose.ERASE);
             }
         });
     }

@@ -35,6 +35,10 @@ final class TableSegment {
     /** Whether it has been merged, so that only documents which could not follow are left. */
     boolean merged;
 
+    /** The elapsed time at which it was first seen to be due for erasure. */
+    @Nullable
+    Long dueMillis;
+
     /** Where the next search for changed rows to index again begins. */
     int relieved;
 
@@ -64,6 +68,13 @@ final class TableSegment {
     /** Whether a merge may take it. */
     boolean isFree() {
         return isInstalled() && !merging && liveCount > 0;
+    }
+
+    /** Whether its files may hold anything that has been deleted or overwritten. */
+    boolean mayHoldDeleted() {
+        return liveCount < stored.documents()
+                || changed.count() > 0
+                || stored.sources().vintage().borrows();
     }
 
     long liveBytes() {

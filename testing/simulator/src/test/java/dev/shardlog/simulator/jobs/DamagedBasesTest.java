@@ -127,7 +127,15 @@ class DamagedBasesTest {
         ClusterState state = scene.cluster.state();
         Snapshot sound = requireNonNull(Snapshot.of(state, partition));
         Snapshot marked = new Snapshot(
-                sound.uploader(), sound.manifest(), sound.positions(), true, true, sound.lineage(), sound.documents());
+                sound.uploader(),
+                sound.manifest(),
+                sound.positions(),
+                true,
+                true,
+                sound.lineage(),
+                sound.documents(),
+                sound.renewedMillis(),
+                sound.segments());
         state = state.apply(new Command.Put(
                 Map.of(),
                 Map.of(SnapshotPointers.keyOf(partition), Wire.encode(marked)),
