@@ -31,8 +31,7 @@ number that matters, which is the worst shard's.
 In a loop of 64-entry replies, collecting and sending an answer took 23–26 ns with the meter, and 18–20 ns with it left idle. If each of
 400,000 writes/s were an entry of its own, all of that would be 1% of the writer's thread.
 
-The p99 must stay over its limit for 2.5 s, since a cut makes one second slow. Refusals trip at once: a dead target refuses
-writes at 1.8 s and is left at 2 s, so its refusals show in one second only.
+When the figures trip the guard has [an entry of its own](guard-that-compares.md).
 
 ## The preflight
 

@@ -36,4 +36,4 @@ A limit of up to 2 s let writes be refused before their shard left. And added to
 
 **A changed test.** `theProbesOfASlowStoreDoNotPileUpBesideAnIdleShard` needs a store that shards do not return to, and used puts of 400 to 450 ms, which pinned this bug. They now take 560 to 610 ms. Its assertions are the same.
 
-**What remains** is [hang-860](hang-860.md) and [hang-861](hang-861.md).
+Its rests, [hang-860](hang-860.md) and [hang-861](hang-861.md), were ended by [a guard that compares](../guard-that-compares.md).

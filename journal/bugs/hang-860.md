@@ -1,11 +1,15 @@
-# hang-860: a guard rolls back a switch to services that are paused half of the time
+# hang-860: one stall made the guard roll back a sound switch
 
-**Open, and no test shows it.** **Found by** the fixer of [hang-203](hang-203.md), a model, on real processes on five crowded cores.
+**Fixed. Found by** the fixer of [hang-203](hang-203.md), a model, on five crowded cores. It later failed `StockClientsTest` at a load near 150, and another model found the trigger.
 
-**How it showed.** The target's services were paused for 0.7 s in every 1.5 s. Three of four guarded switches were rolled back, as 1.3 to 8% of a second's writes were refused.
+**How it showed.** A plain `switch` was rolled back with "197 of 197 writes to objects were refused in a second", though every client got 200. One stall of 2 s was enough.
 
-**Cause.** Not known.
+**Cause.** A writer answers `DELAYED` after 1.8 s, and a gateway whose client waits longer just asks again. The guard counted that as a refusal, and judged a single second, with no look at the source.
 
-**What failed.** No switch was rolled back in 24 simulated runs with those pauses: in step and out of step, at three rates of writes, and with every other node starved too. `CrowdedSwitchTest.aGuardedSwitchToServicesThatArePausedHalfOfTheTimeFinishes` is one of them, and passes.
+**Fix.** [A guard that compares](../guard-that-compares.md). Trouble must outlast a stall, the source must do clearly better, and late writes are no longer called refused.
 
-Nor was any of four on real processes, with one such service, 8 shards and about 700 writes a second on three cores.
+**Wrong guess.** That pauses of 0.7 s in every 1.5 s were the cause. They rolled back none of 24 simulated switches, since a write must wait for 1.8 s.
+
+**Cost.** A bad target is rolled back up to 4 s later. Its shards leave it as soon as before.
+
+**Tests.** `GuardTest.oneStallRollsNothingBack`, and `PacerTest`.

@@ -1,11 +1,15 @@
-# hang-861: steady hiccups excuse a bucket that takes only probes
+# hang-861: steady hiccups excused a bucket that takes only probes
 
-**Open.** **Found by** a model, as a rest of [hang-203](hang-203.md).
+**Fixed. Found by** a model, as a rest of [hang-203](hang-203.md).
 
-**How it shows.** The target's service stalls for 0.3 s in every 2 s, and its bucket passes probes and takes no data. A minute later the guarded switch is still running, and has not been rolled back.
+**How it showed.** The target's service stalled for 0.3 s in every 2 s, and its bucket passed probes and took no data. A minute later the guarded switch was still running.
 
-**Cause,** by reading. While knocks come late, `Suspicion` blames a backend only once no probe has been in time for 2 s. These probes are in time.
+**Cause.** While knocks came late, the guard blamed a backend only once no probe had been in time for 2 s. These probes were in time.
 
-**Not tried.** Blaming a backend that is left several times in one switch. Sound ones on full cores are left too, so that risks hang-203 again.
+**Fix.** Hiccups no longer excuse a target by themselves: [the guard compares](../guard-that-compares.md) it with the source. `Stays` counts the stays in a row in which a backend took next to nothing, and the second rolls the switch back.
 
-**Test.** `CrowdedSwitchTest.norDoHiccupsEveryFewSeconds` is expected to fail. With one hiccup, the switch is rolled back.
+**Wrong guess.** That such a stay confirms no write at all. The put that began before the cut was linked still passed, so each stay looked useful.
+
+**Cost.** Writes meet such a bucket twice before the rollback, where steady nodes used to meet it once.
+
+**Tests.** `CrowdedSwitchTest.norDoHiccupsEveryFewSeconds`, and `GuardTest.aTargetThatStallsSoonAfterEachReturnIsRolledBack`.

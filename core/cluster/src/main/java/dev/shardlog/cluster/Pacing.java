@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hold whether the plan pauses by itself once its first wave has soaked
  * @param soakMillis how long a wave must have been on the target, and calm, before the next one goes
  * @param maxP99Millis the guard on the target's p99 wait; 0 for none
- * @param maxRefusedPercent the guard on the share of the target's writes that are refused
+ * @param maxRefusedPercent the guard on the share of the target's writes that are refused or late
  */
 public record Pacing(
         int canary,
@@ -30,6 +30,15 @@ public record Pacing(
 
     public boolean isGuarded() {
         return maxP99Millis > 0 || maxRefusedPercent != null;
+    }
+
+    public boolean isSlow(Evidence.Writes writes) {
+        return maxP99Millis > 0 && writes.p99Micros() / 1000 > maxP99Millis;
+    }
+
+    public boolean failsTooMany(Evidence.Writes writes) {
+        return maxRefusedPercent != null
+                && 100.0 * (double) writes.failed() > maxRefusedPercent * (double) writes.offered();
     }
 
     /** Deals shards out by owner, so that the first waves try the target from as many writers as they can. */

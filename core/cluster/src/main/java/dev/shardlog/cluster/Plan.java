@@ -55,6 +55,17 @@ public record Plan(
         return phase == Phase.RUNNING || phase == Phase.PAUSED;
     }
 
+    public boolean isGuarding() {
+        return isActive() && pacing.isGuarded();
+    }
+
+    /** The other backends that a rollback would send shards to. */
+    public Set<String> sources() {
+        Set<String> sources = new TreeSet<>(wayBack().values());
+        sources.remove(to);
+        return sources;
+    }
+
     /** Those of its shards that no later order has taken. */
     public List<Shard> shards(ClusterState state) {
         long latest = phase == Phase.ROLLED_BACK ? undoneBy : order;

@@ -2,12 +2,9 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.OrderCommand.Steer;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
-import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -20,58 +17,20 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Takes plans from wave to wave, and rolls back one whose guard trips. It remembers only for how long it has seen each
- * plan calm or slow, so a new coordinator merely soaks a wave again. Its commands name the plan's step, so when two
+ * Takes plans from wave to wave, and rolls back one whose {@link Guard} trips. It remembers only what it has lately seen of
+ * each plan, so a new coordinator merely soaks a wave again. Its commands name the plan's step, so when two
  * coordinators send one, only the first counts.
  */
 final class Pacer {
-    /** Longer than two periods of {@link Traffic}, so that one slow second, such as a cut's, trips nothing. */
-    private static final Duration SLOW_FOR = Traffic.PERIOD.multipliedBy(5).dividedBy(2);
-
-    /** An order clears the writers' verdicts on its target, but their figures say so only a period later. */
-    private static final Duration VERDICTS_LAG = Traffic.PERIOD.multipliedBy(3).dividedBy(2);
-
-    /** A writer reports a wait only when it ends, so between slow answers come seconds with none. */
-    private static final Duration SLOW_REMEMBERED = SLOW_FOR.multipliedBy(2);
-
-    /** When a writer first and last reported slow answers, with no fast ones between. */
-    private record SlowSpell(long firstNs, long lastNs) {}
+    /** Keeps health steady over the quiet seconds between slow answers. */
+    private static final Duration TROUBLE_SHOWN = Duration.ofSeconds(5);
 
     private final class Watch {
-        final long firstSeenNs = loop.nowNs();
-
-        /** Of each writer whose latest answers were slow. */
-        final Map<String, SlowSpell> spells = new TreeMap<>();
-
+        final Guard guard = new Guard(loop);
         long step = -1;
         long calmSinceNs;
-        long fastUntilNs = firstSeenNs;
+        long troubledNs;
         Optional<String> trouble = Optional.empty();
-
-        void measure(Plan plan, ClusterState state, Map<String, Condition> conditions) {
-            for (Member writer : state.members(Role.WRITER)) {
-                Traffic own = Traffic.blamedOn(conditions.getOrDefault(writer.name(), Condition.STARTING), plan.to());
-                if (writer.up() && isSlow(plan, own)) {
-                    spells.merge(
-                            writer.name(),
-                            new SlowSpell(loop.nowNs(), loop.nowNs()),
-                            (old, now) -> new SlowSpell(old.firstNs(), now.lastNs()));
-                } else if (own.p99Micros() > 0) {
-                    spells.remove(writer.name());
-                }
-            }
-            spells.values().removeIf(spell -> loop.hasElapsed(spell.lastNs(), SLOW_REMEMBERED));
-            if (!isSlow(plan, Traffic.blamedOn(state, conditions, plan.to()))) {
-                fastUntilNs = loop.nowNs();
-            }
-        }
-
-        /** Either some writer was slow at every look, or one writer in all its answers. */
-        boolean hasStayedSlow() {
-            return loop.hasElapsed(fastUntilNs, SLOW_FOR)
-                    || spells.values().stream()
-                            .anyMatch(spell -> spell.lastNs() - spell.firstNs() >= SLOW_FOR.toNanos());
-        }
     }
 
     private final Loop loop;
@@ -84,8 +43,7 @@ final class Pacer {
     }
 
     static boolean isGuarding(ClusterState state) {
-        return state.plans().stream()
-                .anyMatch(plan -> plan.isActive() && plan.pacing().isGuarded());
+        return state.plans().stream().anyMatch(Plan::isGuarding);
     }
 
     /** A guarded plan goes on only with {@code conditions} at hand. Without them, it does not count as calm. */
@@ -101,7 +59,7 @@ final class Pacer {
         return commands.stream().findFirst();
     }
 
-    /** The guards that have tripped in vain. */
+    /** The guards that see lasting trouble, and have no way back. */
     List<String> problems() {
         return watches.values().stream()
                 .flatMap(watch -> watch.trouble.stream())
@@ -109,42 +67,38 @@ final class Pacer {
     }
 
     /** A rollback to a backend that has lost its servers is refused every time, and must not hold up other plans. */
-    private Optional<Command> rollBack(Plan plan, String breach, ClusterState state, Watch watch) {
-        Command command = signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, breach));
+    private Optional<Command> rollBack(Plan plan, Guard.Finding found, ClusterState state, Watch watch) {
+        Command command = signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, found.trouble()));
+        String tripped = "the guard of order " + plan.order() + " tripped, since " + found.trouble();
         try {
             state.apply(command);
-            return Optional.of(command);
         } catch (Failure refused) {
-            watch.trouble = Optional.of("the guard of order " + plan.order() + " tripped, since " + breach
-                    + ", and cannot roll back: " + refused.getMessage());
+            watch.trouble = Optional.of(tripped + ", and cannot roll back: " + refused.getMessage());
             return Optional.empty();
         }
-    }
-
-    private static boolean isSlow(Plan plan, Traffic traffic) {
-        long mostMillis = plan.pacing().maxP99Millis();
-        return mostMillis > 0 && traffic.p99Micros() / 1000 > mostMillis;
+        if (found.kind() == Guard.Kind.BREACH) {
+            return Optional.of(command);
+        }
+        watch.trouble = Optional.of(tripped + ", and waits, since trial appends to "
+                + String.join(" or ", plan.sources()) + " are slow or fail too");
+        return Optional.empty();
     }
 
     private Optional<Command> judge(Plan plan, ClusterState state, Optional<Map<String, Condition>> conditions) {
-        Optional<Traffic> traffic = conditions.map(known -> Traffic.blamedOn(state, known, plan.to()));
         Pacing pacing = plan.pacing();
         Watch watch = watches.computeIfAbsent(plan.order(), unseen -> new Watch());
-        boolean slow = isSlow(plan, traffic.orElse(Traffic.NONE));
-        watch.measure(plan, state, conditions.orElse(Map.of()));
-        Optional<String> breach =
-                traffic.filter(known -> pacing.isGuarded()).flatMap(known -> breach(plan, known, watch));
-        if (breach.isPresent()) {
+        Guard.Finding found = pacing.isGuarded()
+                ? conditions.map(known -> watch.guard.judge(plan, state, known)).orElse(Guard.Finding.UNSETTLED)
+                : Guard.Finding.CALM;
+        if (!found.trouble().isEmpty()) {
             watch.calmSinceNs = loop.nowNs();
-            return rollBack(plan, breach.get(), state, watch);
+            watch.troubledNs = loop.nowNs();
+            return rollBack(plan, found, state, watch);
         }
-        boolean isTrusted = conditions
-                .filter(known -> Traffic.of(state, known, plan.to()).distrusted() == 0)
-                .isPresent();
-        boolean calm = plan.phase() == Plan.Phase.RUNNING
-                && !slow
-                && (isTrusted || !pacing.isGuarded())
-                && plan.hasCaughtUp(state);
+        boolean calm = plan.phase() == Plan.Phase.RUNNING && found.kind() == Guard.Kind.CALM && plan.hasCaughtUp(state);
+        if (found.kind() == Guard.Kind.CALM && loop.hasElapsed(watch.troubledNs, TROUBLE_SHOWN)) {
+            watch.trouble = Optional.empty();
+        }
         if (!calm || watch.step != plan.step()) {
             watch.step = plan.step();
             watch.calmSinceNs = loop.nowNs();
@@ -152,22 +106,6 @@ final class Pacer {
         boolean nothingFollows = plan.released() == plan.waves().size() && !pacing.isGuarded();
         return calm && (nothingFollows || loop.hasElapsed(watch.calmSinceNs, Duration.ofMillis(pacing.soakMillis())))
                 ? Optional.of(signed("coordinator", new Steer(plan.order(), plan.step(), Steer.Turn.ADVANCE, "")))
-                : Optional.empty();
-    }
-
-    private Optional<String> breach(Plan plan, Traffic traffic, Watch watch) {
-        Double maxPercent = plan.pacing().maxRefusedPercent();
-        long offered = traffic.writes() + traffic.refused();
-        if (maxPercent != null && 100.0 * (double) traffic.refused() > maxPercent * (double) offered) {
-            return Optional.of(
-                    traffic.refused() + " of " + offered + " writes to " + plan.to() + " were refused in a second");
-        }
-        if (traffic.distrusted() > 0 && loop.hasElapsed(watch.firstSeenNs, VERDICTS_LAG)) {
-            return Optional.of(plan.to() + " stopped answering " + traffic.distrusted() + " of the writers");
-        }
-        return isSlow(plan, traffic) && watch.hasStayedSlow()
-                ? Optional.of("the p99 wait on " + plan.to() + " stayed over "
-                        + plan.pacing().maxP99Millis() + " ms, and was " + traffic.p99Micros() / 1000 + " ms")
                 : Optional.empty();
     }
 

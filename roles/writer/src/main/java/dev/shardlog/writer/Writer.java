@@ -264,6 +264,7 @@ public final class Writer {
         intake.expire();
         tables.recount(metadata.state());
         fallback.watch();
+        meters.trySources();
         outages.watch();
         budget.watch();
         dates.check();

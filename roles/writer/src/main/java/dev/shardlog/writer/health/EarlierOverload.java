@@ -1,11 +1,13 @@
 package dev.shardlog.writer.health;
 
+import dev.shardlog.cluster.Evidence;
 import dev.shardlog.cluster.Traffic;
 import java.util.ArrayDeque;
 
 /**
  * Whether this writer's queues were full before the latest order, and still are. A rollback would then mend nothing, so their
  * waits and refusals are not held against the order's target, unless far fewer writes get through than before.
+ * Trials cannot show this, since the source is idle by then.
  */
 final class EarlierOverload {
     /** Clients back off, so a period with no refusal ends no overload. */
@@ -33,10 +35,10 @@ final class EarlierOverload {
         }
     }
 
-    Traffic leftOutOf(Traffic traffic) {
+    Evidence.Writes leftOutOf(Evidence.Writes writes) {
         return isOverloaded(before) && 2 * recent().writes() > before.writes()
-                ? new Traffic(traffic.writes(), traffic.bytes(), 0, 0, 0, traffic.distrusted())
-                : traffic;
+                ? new Evidence.Writes(writes.logged(), 0, 0, 0, 0)
+                : writes;
     }
 
     private Traffic recent() {

@@ -2,9 +2,11 @@ package dev.shardlog.writer.health;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Evidence;
 import dev.shardlog.cluster.ExpiringBuckets;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Plan;
@@ -70,6 +72,9 @@ public final class Fallback {
     /** The latest of each backend that has had one. */
     private final Map<String, Suspicion> suspicions = new HashMap<>();
 
+    /** Since the latest order to each backend. */
+    private final Map<String, Stays> stays = new HashMap<>();
+
     private List<Plan> plansSeen = List.of();
     private long latestOrder;
 
@@ -109,6 +114,7 @@ public final class Fallback {
     /** An operator's order overrides the verdict. */
     public void ordered(String backend) {
         health.forget(backend);
+        stays.remove(backend);
     }
 
     /** A new or repeated order does so for a writer that has none of its shards too, since its guard heeds every writer's verdict. */
@@ -135,13 +141,25 @@ public final class Fallback {
         return health.distrusted();
     }
 
-    /**
-     * Whether a guard should heed the verdict. Falling back is cheap and undoes itself, and a rollback does not. So a backend
-     * that was left while knocks were late too is blamed only once it has passed no probe for a while.
-     */
-    boolean isToBlame(String backend) {
-        return !health.trusts(backend)
-                && suspicionOf(backend).isConfirmed(longestProbeOf(backend), contacts.jitterOf(backend));
+    Evidence.Doubt doubtOf(String backend) {
+        if (health.trusts(backend)) {
+            return Evidence.Doubt.NONE;
+        }
+        Suspicion suspicion = suspicionOf(backend);
+        long silentMicros = MICROSECONDS.convert(suspicion.silence());
+        boolean isSilent = suspicion.silence().compareTo(PROBE_GAP.plus(longestProbeOf(backend))) >= 0;
+        return new Evidence.Doubt(
+                true,
+                isSilent ? silentMicros : 0,
+                Math.max(
+                        MICROSECONDS.convert(suspicion.failedWait()),
+                        standingOf(backend) == Standing.SUSPECT ? silentMicros : 0),
+                MICROSECONDS.convert(staysOn(backend).waitedInVain()));
+    }
+
+    /** By how much busy cores, here or at the backend's servers, have lately held up calls. A trial can fall between two such stalls. */
+    Duration hiccupOf(String backend) {
+        return allowanceFor(backend).dividedBy(2);
     }
 
     /** How often a trusted backend has become suspect. */
@@ -210,7 +228,7 @@ public final class Fallback {
                 awaited = metadata.state().shard(shard.number).target();
             }
             if (shard.progress.sample(log, awaited) && log != null) {
-                contacts.progressed(log.segment().backend());
+                progressed(log.segment().backend());
             }
             if (!awaited.isEmpty()) {
                 shard.meter.held(shard.progress.held());
@@ -226,6 +244,17 @@ public final class Fallback {
             long usualNs = usualWaitsNs.getOrDefault(backend, 0L);
             usualWaitsNs.put(backend, usualNs + ((long) waits.getAverage() - usualNs) / MEMORY_TICKS);
         });
+    }
+
+    private void progressed(String backend) {
+        contacts.progressed(backend);
+        if (health.trusts(backend)) {
+            staysOn(backend).confirmed();
+        }
+    }
+
+    private Stays staysOn(String backend) {
+        return stays.computeIfAbsent(backend, _ -> new Stays(loop));
     }
 
     /** One that has too few servers left will never pass a probe, and no shard is waiting to return to it. */
@@ -296,9 +325,8 @@ public final class Fallback {
     private void suspect(String backend, String why) {
         if (health.trusts(backend)) {
             LOG.warn("backend '{}' {}; shards leave it if another one answers", backend, why);
-            suspicions.put(
-                    backend,
-                    new Suspicion(loop, contacts.jitterOf(backend).hasHiccups() || !contacts.reaches(backend)));
+            suspicions.put(backend, new Suspicion(loop, slowWaitOn(backend)));
+            staysOn(backend).ended(slowWaitOn(backend));
         }
         health.suspect(backend, why);
     }

@@ -32,7 +32,6 @@ final class Jitter {
     private final ArrayDeque<Knock> hiccups = new ArrayDeque<>();
 
     private Duration allowance = Duration.ZERO;
-    private long lateNs = Long.MIN_VALUE;
 
     Jitter(Loop loop) {
         this.loop = loop;
@@ -44,7 +43,6 @@ final class Jitter {
             return;
         }
         Knock knock = new Knock(sentNs, loop.awakeNs());
-        lateNs = knock.tookNs() > ordinaryNs() ? knock.answeredNs() : lateNs;
         Knock slowest = ongoing.get(server);
         if (knock.tookNs() > (slowest == null ? ordinaryNs() : slowest.tookNs())) {
             ongoing.put(server, knock);
@@ -56,18 +54,7 @@ final class Jitter {
 
     void failed(String server) {
         failedNs.put(server, loop.awakeNs());
-        lateNs = loop.awakeNs();
         ongoing.remove(server);
-    }
-
-    /** Whether a knock has been late, or has failed, since a reading of {@link Loop#awakeNs}. */
-    boolean wasLateSince(long awakeNs) {
-        return lateNs >= awakeNs;
-    }
-
-    boolean hasHiccups() {
-        forgetOld();
-        return !hiccups.isEmpty();
     }
 
     /** How much longer than usual an append may take. It meets each queue twice. One hiccup alone earns nothing. */

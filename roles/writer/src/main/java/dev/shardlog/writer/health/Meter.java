@@ -1,5 +1,6 @@
 package dev.shardlog.writer.health;
 
+import dev.shardlog.cluster.Evidence;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.runtime.WaitHistogram;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 /** Measures the {@link Traffic} of one backend. Recording is a few additions, with no clock and no allocation. */
 public final class Meter {
     /** What writes met, and the part of it that the backend can have caused. */
-    record Period(Traffic all, Traffic blamed) {}
+    record Period(Traffic all, Evidence.Writes blamed) {}
 
     /** Samples miss up to a tick at each end of a wait. */
     private static final long UNSEEN_MICROS = 2 * Writer.TICK.toNanos() / 1000;
@@ -54,7 +55,7 @@ public final class Meter {
     }
 
     /** Ends a period that really lasted {@code periodNs}, and scales its counts to the nominal length. */
-    Period take(long periodNs, boolean distrusted, boolean toBlame) {
+    Period take(long periodNs, boolean distrusted) {
         double scale = (double) Traffic.PERIOD.toNanos() / (double) periodNs;
         Traffic traffic = new Traffic(
                 scaled(writes, scale),
@@ -66,13 +67,12 @@ public final class Meter {
         long longestHeldMicros = Arrays.stream(heldMicros).max().orElse(0);
         // A write may wait for the block before its own too. Whatever it waits beyond that, it spends in the writer.
         long explainedMicros = 2 * (longestHeldMicros + UNSEEN_MICROS);
-        Traffic blamed = new Traffic(
+        Evidence.Writes blamed = new Evidence.Writes(
                 traffic.writes(),
-                traffic.bytes(),
-                scaled(overloaded + (longestHeldMicros >= LONG_HOLD_MICROS ? delayed : 0), scale),
-                Math.min(traffic.p50Micros(), explainedMicros),
+                scaled(overloaded, scale),
+                longestHeldMicros >= LONG_HOLD_MICROS ? scaled(delayed, scale) : 0,
                 Math.min(traffic.p99Micros(), explainedMicros),
-                toBlame ? 1 : 0);
+                longestHeldMicros);
         System.arraycopy(heldMicros, 0, heldMicros, 1, heldMicros.length - 1);
         heldMicros[0] = 0;
         waits.clear();

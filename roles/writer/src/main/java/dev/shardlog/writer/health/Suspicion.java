@@ -1,5 +1,6 @@
 package dev.shardlog.writer.health;
 
+import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 
@@ -11,17 +12,21 @@ final class Suspicion {
     private static final int MOST_DOUBT = 4 * SLOW_WEIGHT;
 
     private final Loop loop;
-    private final boolean mayBeHiccup;
     private final long sinceNs;
-    private long inTimeNs;
+    private final Duration leftAt;
+    private long answeredNs;
+    /** The wait of the latest probe, or else of the shards. Zero if that probe passed. */
+    private Duration failedWait;
+
     private int doubt = 2 * SLOW_WEIGHT;
 
-    /** @param mayBeHiccup whether knocks were late too, so that a node may only have been short of CPU */
-    Suspicion(Loop loop, boolean mayBeHiccup) {
+    /** @param leftAt the wait at which the shards leave */
+    Suspicion(Loop loop, Duration leftAt) {
         this.loop = loop;
-        this.mayBeHiccup = mayBeHiccup;
         this.sinceNs = loop.awakeNs();
-        this.inTimeNs = sinceNs;
+        this.leftAt = leftAt;
+        this.answeredNs = sinceNs;
+        this.failedWait = leftAt;
     }
 
     /**
@@ -29,19 +34,21 @@ final class Suspicion {
      * several have lately been over it, since half the probes of a brownout can be in time.
      */
     boolean passes(Duration took, Duration limit) {
-        if (took.compareTo(limit) >= 0) {
-            doubt = Math.min(MOST_DOUBT, doubt + SLOW_WEIGHT);
-            return false;
-        }
-        inTimeNs = loop.awakeNs();
-        doubt = Math.max(0, doubt - 1);
-        return doubt <= SLOW_WEIGHT || took.compareTo(limit.dividedBy(2)) <= 0;
+        boolean isInTime = took.compareTo(limit) < 0;
+        doubt = isInTime ? Math.max(0, doubt - 1) : Math.min(MOST_DOUBT, doubt + SLOW_WEIGHT);
+        boolean passes = isInTime && (doubt <= SLOW_WEIGHT || took.compareTo(limit.dividedBy(2)) <= 0);
+        answeredNs = loop.awakeNs();
+        failedWait = passes ? Duration.ZERO : took;
+        return passes;
     }
 
-    /** Whether no hiccup explains the verdict, or no probe has been in time for so long. */
-    boolean isConfirmed(Duration patience, Jitter jitter) {
-        return !mayBeHiccup
-                || loop.hasBeenAwake(inTimeNs, patience)
-                || (loop.hasBeenAwake(sinceNs, patience) && !jitter.wasLateSince(sinceNs - patience.toNanos()));
+    /** For how long no probe has been answered. */
+    Duration silence() {
+        return Duration.ofNanos(loop.awakeNs() - answeredNs);
+    }
+
+    /** The wait that speaks against the backend now, or zero. The one that shards left for does so for a whole period. */
+    Duration failedWait() {
+        return failedWait.isZero() && !loop.hasBeenAwake(sinceNs, Traffic.PERIOD) ? leftAt : failedWait;
     }
 }

@@ -13,7 +13,6 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
@@ -140,7 +139,6 @@ class CrowdedSwitchTest {
     }
 
     @Test
-    @KnownBug(id = "hang-861", failsWith = "the switch to a store that takes no data")
     void norDoHiccupsEveryFewSeconds() {
         Scene scene = new Scene(1, ONE_OF_EACH, BROKERS);
         load(scene);

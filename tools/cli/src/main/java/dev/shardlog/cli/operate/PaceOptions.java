@@ -34,7 +34,7 @@ final class PaceOptions {
     @Option(
             names = "--max-refused",
             paramLabel = "PERCENT",
-            description = "Roll back if more than this share of a second's writes to the target is refused.")
+            description = "Roll back if more than this share of the writes to the target keeps being refused or late.")
     private @Nullable Double maxRefused;
 
     /** Null if no option was given. */

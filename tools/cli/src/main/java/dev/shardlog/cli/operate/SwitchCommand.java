@@ -152,7 +152,8 @@ public final class SwitchCommand extends CliCommand {
             out.printf(Locale.ROOT, "  rolls back if the p99 wait stays over %,d ms%n", pace.maxP99Millis());
         }
         if (pace.maxRefusedPercent() != null) {
-            out.println("  rolls back if over " + pace.maxRefusedPercent() + "% of a second's writes are refused");
+            out.println(
+                    "  rolls back if over " + pace.maxRefusedPercent() + "% of the writes keep being refused or late");
         }
         plan.from().forEach((origin, list) -> out.println("  a rollback returns " + list + " to " + origin));
     }
