@@ -1,18 +1,23 @@
 # wrong-872: a delete in a deleted index can get the wrong 404
 
-**Open.** **Found by** the developer of [wrong-3](wrong-3.md)'s fix, a model.
+**Fixed.** **Found by** the developer of [wrong-3](wrong-3.md)'s fix, a model.
 
-**How it shows.** A gateway that has not heard of an index's deletion answers a delete of a document in it with `"result": "not_found"`. OpenSearch gives `index_not_found_exception`. Both are 404, and nothing changes.
+**How it showed.** A gateway that has not heard of an index's deletion answers a delete of a document in it with `"result": "not_found"`. OpenSearch gives `index_not_found_exception`. Both are 404, and nothing changes.
 
 **Cause.** The outcome is the same with or without the index, since replicas learn of a new index at different times and must agree. So the gateway goes by its own copy of the metadata.
 
-**Options,** which were weighed by reading, and not built.
+**Fix.** The outcome of a plain delete that found nothing has the shard's generation of the name, on which all replicas agree. Only if that is later than the gateway's does the gateway confirm the name, as a get does.
+If it cannot within 2 s, the answer is 503, and nothing was deleted. A delete with a key, or through an alias, takes the same steps.
+
+**Cost.** None while the gateway knows the generation. The generation travels in place of the seq_no, which is the write's position, so no stored outcome changes its layout.
+
+**Other options,** which were weighed by reading.
 
 | Option | Why not |
 |---|---|
 | Confirm the metadata after a delete that found nothing | A gateway that is cut off cannot. It would have to give 500 for every such delete, in existing indexes too |
 | Let the replica say that it has no such index | One that lags says the same of a new index, so outcomes would differ between replicas |
-| Return the shard's generation of the name with each outcome | It was first thought to work. But a later generation does not say whether the name has an index again, so it would call a re-created index missing |
+| Go by the generation alone | It was first thought to work. But a later generation does not say whether the name has an index again, so it would call a re-created index missing |
 
 **A failed attempt,** built and run in simulation. After a delete that found nothing, the gateway asked a replica for up to 200 ms whether the index is missing (`FindMissing`).
 A replica whose copy lacked the name confirmed that with the metadata. The test below passed, and a re-created index was not called missing.
@@ -25,4 +30,4 @@ It was not kept, because it delays writes while the metadata is away, even in an
 | Just after the metadata fell silent, in a new index that the indexers have not heard of | 24 ms | 224 ms |
 | Just after it fell silent, in a deleted index | 49 ms | 250 ms |
 
-**Test.** `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone`, which is expected to fail. Beside it, `aDeleteAtAGatewayThatAlsoMissedTheIndexsReturnSaysThatTheDocumentIsMissing` passes, and any fix has to keep it so.
+**Tests.** `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone` failed first. The three tests after it add keys and aliases, a gateway that cannot confirm, and an index that has returned.

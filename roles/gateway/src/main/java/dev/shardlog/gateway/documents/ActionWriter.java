@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.documents.mapping.Creations;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -52,6 +54,7 @@ final class ActionWriter {
 
     private static final Duration SHORTEST_ANSWER = Duration.ofMillis(200);
     private static final Duration LEAST_TIME_FOR_PART = Duration.ofSeconds(1);
+    private static final Duration LONGEST_CONFIRMATION = Duration.ofSeconds(2);
     private static final int ID_BYTES = 15;
 
     /**
@@ -143,7 +146,7 @@ final class ActionWriter {
                         () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(),
                         part -> logOwn(state, request.with(part))))
                 .thenCompose(logged -> findOutcomes(state, request))
-                .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
+                .thenCompose(acks -> explainAbsence(deletes, request).thenApply(done -> acks));
     }
 
     private CompletableFuture<List<Ack>> findOutcomes(ClusterState state, Request request) {
@@ -168,7 +171,7 @@ final class ActionWriter {
                         timeToAnswer(request),
                         new WantedSources(request.offload().share(), sources))
                 .thenApply(outcomes -> {
-                    IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
+                    IntStream.range(0, items.size()).forEach(i -> items.get(i).settle(outcomes.get(i)));
                     return acks;
                 });
     }
@@ -226,17 +229,56 @@ final class ActionWriter {
         absent.stream().mapToObj(deletes::get).forEach(item -> item.failure = Names.noSuchIndex(item.index));
     }
 
-    /** The index may have been deleted before this node heard of it. A replica says only that it has no such document. */
-    private CompletableFuture<Done> explainAbsence(List<Item> deletes) {
-        return documents.stateForWriting().thenApply(latest -> {
-            for (Item item : withoutIndex(latest, deletes)) {
-                if (item.outcome.kind() == Outcome.Kind.NOT_FOUND) {
-                    item.outcome = Outcome.refused(
-                            Outcome.Kind.NO_INDEX, Names.noSuchIndex(item.index).getMessage());
-                }
+    /**
+     * The index may have been deleted before this node heard of it. A replica says only that it has no such document, and in which
+     * generation of the name. If that is news here, it takes the metadata to tell whether the name has an index again.
+     */
+    private CompletableFuture<Done> explainAbsence(List<Item> deletes, Request request) {
+        return documents.stateForWriting().thenCompose(known -> {
+            List<Item> inVain = deletes.stream().filter(item -> item.generation >= 0).toList();
+            if (inVain.stream().noneMatch(item -> isNewsTo(known, item))) {
+                return completedFuture(explainAbsence(known, inVain, request));
             }
-            return Done.DONE;
+            return confirmNames(request)
+                    .exceptionally(unconfirmed -> {
+                        var _ = Failure.of(unconfirmed);
+                        return known;
+                    })
+                    .thenApply(latest -> explainAbsence(latest, inVain, request));
         });
+    }
+
+    private static boolean isNewsTo(ClusterState state, Item item) {
+        return item.generation > Names.of(state, item.index).generation();
+    }
+
+    private CompletableFuture<ClusterState> confirmNames(Request request) {
+        Duration patience = Collections.min(List.of(timeToAnswer(request), LONGEST_CONFIRMATION));
+        return loop.within(
+                patience,
+                "looking for the index",
+                documents
+                        .access
+                        .persist(patience, documents.access.metadata::confirmed)
+                        .thenCompose(state ->
+                                Creations.areComplete(state) ? completedFuture(state) : documents.stateAfterWrites()));
+    }
+
+    private static Done explainAbsence(ClusterState state, List<Item> inVain, Request request) {
+        Set<Item> absent = new HashSet<>(withoutIndex(state, inVain));
+        for (Item item : inVain) {
+            if (isNewsTo(state, item)) {
+                item.ack = null;
+                item.failure = Failure.retryable("nothing was deleted, and this node needs the metadata to tell whether ["
+                        + item.index + "] still exists");
+            } else if (absent.contains(item)
+                    // A resend gets its first answer, even if the index has been deleted since.
+                    && (request.key() == null || item.generation == Names.of(state, item.index).generation())) {
+                item.outcome = Outcome.refused(
+                        Outcome.Kind.NO_INDEX, Names.noSuchIndex(item.index).getMessage());
+            }
+        }
+        return Done.DONE;
     }
 
     private static String indexOf(ClusterState state, String name) {
@@ -278,6 +320,7 @@ final class ActionWriter {
                             keepingTermsApart(state));
                 })
                 .thenCompose(logged -> findOutcomes(state, request))
+                .thenCompose(acks -> explainAbsence(deletes, request).thenApply(done -> acks))
                 .thenCompose(acks -> documents.stateForWriting().thenApply(latest -> {
                     dateTerms(latest, request.items());
                     return acks;

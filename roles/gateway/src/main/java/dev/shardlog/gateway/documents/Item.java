@@ -34,6 +34,9 @@ final class Item {
 
     Outcome outcome = Outcome.FORGOTTEN;
 
+    /** The generation of its index's name in which a plain delete has found nothing; otherwise -1. */
+    int generation = -1;
+
     /** Whether its request asked for a refresh that did not finish. */
     boolean unrefreshed;
 
@@ -59,6 +62,12 @@ final class Item {
             conditions = conditions.with(Conditions.KEEP_ABSENT);
         }
         return new Write(action.verb().op, action.name(), requireNonNull(id), action.doc(), conditions.encode());
+    }
+
+    /** Takes what a replica says of the write, which has an ack. */
+    void settle(Outcome found) {
+        generation = found.generation();
+        outcome = found.at(requireNonNull(ack).position());
     }
 
     /** Null if the write did what it could, which includes finding nothing to delete. */

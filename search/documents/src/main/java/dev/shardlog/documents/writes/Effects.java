@@ -415,6 +415,9 @@ public final class Effects {
             if (turn.sharesDeletions()) {
                 notes.rememberDeletion(mapping.index(), record.write().id(), version, record.runningMicros());
             }
+            if (!exists && turn.keepsIndexAbsent()) {
+                return Outcome.absentFrom(Names.generationOf(mapping.index()), version);
+            }
             return turn.outcome(
                     exists ? Outcome.Kind.DELETED : Outcome.Kind.NOT_FOUND,
                     version,

@@ -13,6 +13,7 @@ import java.util.List;
  * | kind: 1 | version: 8 | seq_no: 8 | detail size: 4 | detail |
  * </pre>
  *
+ * @param seqNo negative if it is that of a delete which {@linkplain #absentFrom names a generation}
  * @param detail in UTF-8: the reason of a refusal, or the source if the write's conditions asked for it
  */
 public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
@@ -49,6 +50,25 @@ public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
                 0,
                 0,
                 reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)).getBytes(UTF_8));
+    }
+
+    /**
+     * That of a delete which found nothing, and leaves a missing index so. Replicas hear of an index at different times, so none
+     * says whether there was one. But all know the generation of the name that the delete reached. That takes the place of the
+     * seq_no, which is the write's position.
+     */
+    static Outcome absentFrom(int generation, long version) {
+        return new Outcome(Kind.NOT_FOUND, version, ~generation, NO_DETAIL);
+    }
+
+    /** See {@link #absentFrom}. -1 for any other outcome. */
+    public int generation() {
+        return seqNo < 0 ? (int) ~seqNo : -1;
+    }
+
+    /** The same with its seq_no in place of a generation, given its write's position. */
+    public Outcome at(long position) {
+        return seqNo < 0 ? new Outcome(kind, version, position, detail) : this;
     }
 
     public boolean isKnown() {

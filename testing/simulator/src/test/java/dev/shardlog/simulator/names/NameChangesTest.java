@@ -1,5 +1,6 @@
 package dev.shardlog.simulator.names;
 
+import tools.jackson.databind.JsonNode;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +23,6 @@ import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.PatientCall;
 import dev.shardlog.simulator.SimCluster;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -469,7 +469,6 @@ class NameChangesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-872", failsWith = "what is missing")
     void aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone() {
         world.runFor(MOMENT);
         Wires.Rule deaf = holdMetadataFrom("indexer-1");
@@ -481,6 +480,34 @@ class NameChangesTest {
         assertThat(answer.json().at("/error/type").asString(""))
                 .as("what is missing")
                 .isEqualTo("index_not_found_exception");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE /blue,blue,order-17", "DELETE /blue,shop,", "DELETE /blue/_alias/shop,shop,"})
+    void soDoesOneWithAKeyOrThroughAnAlias(String change, String name, String key) {
+        world.runFor(MOMENT);
+        holdMetadataFrom("indexer-1");
+        assertThat(world.await(send(GATEWAY, change)).status()).isEqualTo(200);
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo("indexer-1", "DELETE /" + name + "/_doc/1", "", key, answer::complete);
+
+        assertThat(world.await(answer).json().at("/error/type").asString("")).isEqualTo("index_not_found_exception");
+    }
+
+    @Test
+    void aGatewayThatCannotConfirmTheNameRefusesOnlyADeleteThatReachedALaterGeneration() {
+        world.runFor(MOMENT);
+        assertThat(world.await(send(GATEWAY, "PUT /kept")).status()).isEqualTo(200);
+        world.runFor(MOMENT);
+        holdMetadataFrom("indexer-1");
+        assertThat(world.await(send(GATEWAY, "DELETE /blue")).status()).isEqualTo(200);
+        world.runFor(MOMENT);
+        world.wires().drop(message -> message.from().equals("indexer-1") && (message.request() instanceof MetadataProtocol.AskSeen || message.request() instanceof MetadataProtocol.RelayCommands));
+
+        assertThat(world.await(send("indexer-1", "DELETE /blue/_doc/1")).status()).isEqualTo(503);
+        JsonNode missing = world.await(send("indexer-1", "DELETE /kept/_doc/1")).json();
+        assertThat(missing.path("result").asString("")).isEqualTo("not_found");
+        assertThat(missing.path("_seq_no").longValue()).isNotNegative();
     }
 
     @Test
