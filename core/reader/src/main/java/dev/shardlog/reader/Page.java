@@ -42,6 +42,11 @@ public final class Page {
         return isEmpty() ? 0 : batches.getLast().block().segment().epoch();
     }
 
+    /** That of its first write; 0 if it is empty. */
+    public long firstTimestamp() {
+        return isEmpty() ? 0 : batches.getFirst().timestamp();
+    }
+
     List<Batch> batches() {
         return batches;
     }

@@ -64,6 +64,7 @@ final class HostedPartition {
     private @Nullable SegmentScrubber segments;
     private long[] openedAt = {};
     private String opening = "opening its files";
+    private long closedNs;
     private boolean held;
     private boolean saving;
 
@@ -98,6 +99,7 @@ final class HostedPartition {
         scrubber.start();
         if (idle) {
             idle = false;
+            closedNs = around.loop().nowNs();
             open(Recovery.Local.FIRST);
         }
     }
@@ -174,6 +176,7 @@ final class HostedPartition {
     private void close(String why, Recovery.Local local) {
         Replica ended = requireNonNull(replica);
         replica = null;
+        closedNs = around.loop().nowNs();
         requireNonNull(segments).stop();
         opening = why;
         Loop loop = around.loop();
@@ -366,8 +369,16 @@ final class HostedPartition {
         return replica != null && replica.lag().hasCaughtUp();
     }
 
+    /** Until it has reached a tail, no probe tells how far back it began. The dates of the writes that it reads do. */
     long lagMillis() {
-        return replica == null ? 0 : replica.lag().millis();
+        long measured = replica == null
+                ? Duration.ofNanos(around.loop().nowNs() - closedNs).toMillis()
+                : replica.lag().millis();
+        return isServing()
+                ? measured
+                : partition.shards().stream()
+                        .mapToLong(around.log()::ageMillisOf)
+                        .reduce(measured, Math::max);
     }
 
     long recoverableAgeMillis() {

@@ -1,7 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.documents.mapping.Creations;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +8,7 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.documents.writes.Conditions;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -235,7 +235,8 @@ final class ActionWriter {
      */
     private CompletableFuture<Done> explainAbsence(List<Item> deletes, Request request) {
         return documents.stateForWriting().thenCompose(known -> {
-            List<Item> inVain = deletes.stream().filter(item -> item.generation >= 0).toList();
+            List<Item> inVain =
+                    deletes.stream().filter(item -> item.generation >= 0).toList();
             if (inVain.stream().noneMatch(item -> isNewsTo(known, item))) {
                 return completedFuture(explainAbsence(known, inVain, request));
             }
@@ -269,11 +270,13 @@ final class ActionWriter {
         for (Item item : inVain) {
             if (isNewsTo(state, item)) {
                 item.ack = null;
-                item.failure = Failure.retryable("nothing was deleted, and this node needs the metadata to tell whether ["
-                        + item.index + "] still exists");
+                item.failure =
+                        Failure.retryable("nothing was deleted, and this node needs the metadata to tell whether ["
+                                + item.index + "] still exists");
             } else if (absent.contains(item)
                     // A resend gets its first answer, even if the index has been deleted since.
-                    && (request.key() == null || item.generation == Names.of(state, item.index).generation())) {
+                    && (request.key() == null
+                            || item.generation == Names.of(state, item.index).generation())) {
                 item.outcome = Outcome.refused(
                         Outcome.Kind.NO_INDEX, Names.noSuchIndex(item.index).getMessage());
             }

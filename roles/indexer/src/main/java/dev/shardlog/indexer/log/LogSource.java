@@ -72,6 +72,11 @@ public interface LogSource {
         return Optional.empty();
     }
 
+    /** How long ago the first write of a shard's latest {@link #read} was logged; 0 if that found none. */
+    default long ageMillisOf(int shard) {
+        return 0;
+    }
+
     /** What it has counted, for the node's report. */
     default Map<String, Long> figures() {
         return Map.of();
@@ -83,16 +88,27 @@ public interface LogSource {
         AppliedPositions others = new AppliedPositions(loop, new NodeDetours(loop, network, metadata));
         return new LogSource() {
             private final Map<Integer, String> failures = new HashMap<>();
+            private final Map<Integer, Long> timestamps = new HashMap<>();
 
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return sliceOf(tail.read(shard, from, maxBytes), shard, from).whenComplete((slice, error) -> {
+                CompletableFuture<Page> read = tail.read(shard, from, maxBytes).thenApply(page -> {
+                    timestamps.put(shard, page.firstTimestamp());
+                    return page;
+                });
+                return sliceOf(read, shard, from).whenComplete((slice, error) -> {
                     if (error == null) {
                         failures.remove(shard);
                     } else {
                         failures.put(shard, Failure.of(error).getMessage());
                     }
                 });
+            }
+
+            @Override
+            public long ageMillisOf(int shard) {
+                long timestamp = timestamps.getOrDefault(shard, 0L);
+                return timestamp == 0 ? 0 : Math.max(0, metadata.nowMicros() - timestamp) / 1000;
             }
 
             @Override

@@ -3,6 +3,8 @@ package dev.shardlog.simulator.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.reader.ClaimTails;
+import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
@@ -43,6 +45,25 @@ final class SearchFiguresTest {
                     .isGreaterThan(200_000);
             scene.runMillis(5000);
         }
+    }
+
+    @Test
+    void anIndexerThatStartsAgainLagsByTheAgeOfWhatItHasYetToApply() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofDays(1)), SimCluster.BROKERS);
+        scene.cluster.node("indexer-1").kill();
+        scene.call(0).await();
+        scene.runMillis(90_000);
+        // Without a tail it cannot catch up, and its lag shows for long enough.
+        Wires.Rule tails = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof ConfirmTails || message.request() instanceof ClaimTails);
+        scene.cluster.reboot("indexer-1");
+        LongSupplier lag = () -> scene.cluster.condition("indexer-1").figures().getOrDefault("lag_millis", 0L);
+
+        scene.world.runUntil(Duration.ofSeconds(10), "the write's age as the lag", () -> lag.getAsLong() >= 90_000);
+        tails.lift();
+        scene.runMillis(10_000);
+        assertThat(lag.getAsLong()).isLessThan(1500);
     }
 
     @Test

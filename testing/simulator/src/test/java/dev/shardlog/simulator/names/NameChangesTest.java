@@ -1,6 +1,5 @@
 package dev.shardlog.simulator.names;
 
-import tools.jackson.databind.JsonNode;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +38,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Writes meet the end of a name's generation, or an alias that wants their name, on a whole cluster. */
 @Tag("slow")
@@ -502,9 +502,13 @@ class NameChangesTest {
         holdMetadataFrom("indexer-1");
         assertThat(world.await(send(GATEWAY, "DELETE /blue")).status()).isEqualTo(200);
         world.runFor(MOMENT);
-        world.wires().drop(message -> message.from().equals("indexer-1") && (message.request() instanceof MetadataProtocol.AskSeen || message.request() instanceof MetadataProtocol.RelayCommands));
+        world.wires()
+                .drop(message -> message.from().equals("indexer-1")
+                        && (message.request() instanceof MetadataProtocol.AskSeen
+                                || message.request() instanceof MetadataProtocol.RelayCommands));
 
-        assertThat(world.await(send("indexer-1", "DELETE /blue/_doc/1")).status()).isEqualTo(503);
+        assertThat(world.await(send("indexer-1", "DELETE /blue/_doc/1")).status())
+                .isEqualTo(503);
         JsonNode missing = world.await(send("indexer-1", "DELETE /kept/_doc/1")).json();
         assertThat(missing.path("result").asString("")).isEqualTo("not_found");
         assertThat(missing.path("_seq_no").longValue()).isNotNegative();
