@@ -64,24 +64,26 @@ class CheckedBucketTest {
     private boolean metadataIsDown;
     private boolean isSharerDown;
     private Flaw flaw = Flaw.NONE;
-    private Optional<String> recorded = Optional.empty();
+    private final Recorded record = new Recorded();
+    private final Recorded marks = new Recorded();
 
-    private final Register record = new Register() {
+    private final class Recorded implements Register {
+        Optional<String> value = Optional.empty();
+
         @Override
         public CompletableFuture<Optional<String>> read() {
-            return completedFuture(recorded);
+            return completedFuture(value);
         }
 
         @Override
-        public CompletableFuture<String> replace(@Nullable String old, String value) {
+        public CompletableFuture<String> replace(@Nullable String old, String next) {
             if (metadataIsDown) {
                 return failedFuture(Failure.unknown("the metadata did not answer"));
             }
-            recorded =
-                    Optional.of(recorded.filter(present -> !present.equals(old)).orElse(value));
-            return completedFuture(recorded.orElseThrow());
+            value = Optional.of(value.filter(present -> !present.equals(old)).orElse(next));
+            return completedFuture(value.orElseThrow());
         }
-    };
+    }
 
     /** Each store is behind an endpoint of its own. */
     private Bucket start(String name, SimBucket... stores) {
@@ -94,6 +96,7 @@ class CheckedBucketTest {
                 registry.join(node, "zone"),
                 new BucketUse(
                         record,
+                        marks,
                         () -> running.values().stream()
                                 .filter(other -> !other.equals(node))
                                 .map(SimNode::address)
@@ -227,14 +230,14 @@ class CheckedBucketTest {
     void aFirstWriteDoesNotWaitForAbsentMetadataAndTheLabelIsRenewedLater() {
         putData(start("one", right), 1);
         stop("one");
-        Optional<String> first = recorded;
+        Optional<String> first = record.value;
         metadataIsDown = true;
         putData(start("two", right), 2);
-        assertThat(recorded).isEqualTo(first);
+        assertThat(record.value).isEqualTo(first);
 
         metadataIsDown = false;
         assertThat(problemsAfter(3, "two")).isEmpty();
-        assertThat(recorded).isNotEqualTo(first);
+        assertThat(record.value).isNotEqualTo(first);
     }
 
     @Test
@@ -379,7 +382,7 @@ class CheckedBucketTest {
         stored.add(new Registry.Linked(new SegmentId(1, 1, 0), placement, new Fate.Open()));
         right.keys(Keys.PACKS).forEach(pack -> wrong.objects().put(pack, new byte[1]));
         assertRefused(start("other", wrong).list("", ""));
-        assertThat(recorded).isEmpty();
+        assertThat(record.value).isEmpty();
 
         start("one", right);
         assertThat(problemsAfter(1, "one")).isEmpty();

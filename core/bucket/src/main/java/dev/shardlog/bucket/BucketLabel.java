@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Register;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -94,11 +95,17 @@ public final class BucketLabel {
         return prepare().thenApply(done -> PREFIX + proposal);
     }
 
-    /** Records the next label, unless some node has since this run began. If it gives false, that one's must be verified. */
-    CompletableFuture<Boolean> renew() {
+    /**
+     * Records the next label, unless some node has since this run began. If it gives false, that one's must be verified.
+     *
+     * @param isCurrent fails if this bucket must not displace the one that has the present label
+     */
+    CompletableFuture<Boolean> renew(Supplier<CompletableFuture<Done>> isCurrent) {
         return record.read()
                 .thenCompose(id -> id.equals(Optional.ofNullable(inherited))
-                        ? requirePrepared().thenCompose(done -> record.replace(inherited, proposal))
+                        ? requirePrepared()
+                                .thenCombine(isCurrent.get(), (stored, current) -> stored)
+                                .thenCompose(done -> record.replace(inherited, proposal))
                         : completedFuture(id.orElse("")))
                 .thenApply(proposal::equals);
     }
@@ -115,6 +122,11 @@ public final class BucketLabel {
 
     public static CompletableFuture<Boolean> isIn(Bucket bucket, String id) {
         return exists(bucket, PREFIX + id);
+    }
+
+    /** Whether an operator has put a file of their own under a label's key, and so accepted whatever the bucket lacks. */
+    static CompletableFuture<Boolean> wasStoredByHand(Bucket bucket, String id) {
+        return bucket.get(PREFIX + id).thenApply(found -> found.isPresent() && !Arrays.equals(found.get(), CONTENTS));
     }
 
     public static CompletableFuture<Done> store(Bucket bucket, String id) {

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  * What a node uses a bucket for, and with whom.
  *
  * @param record holds the id of the label
+ * @param marks holds the latest of the {@link BucketMarks}. Its reads may be late even when they find nothing
  * @param sharers the other nodes that are up, and must be on the same bucket
  * @param isSharerDown whether another such node is down, and may come back
  * @param dataPrefix starts the keys that could not be made again if they went to another bucket
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
  */
 public record BucketUse(
         Register record,
+        Register marks,
         Supplier<List<Address>> sharers,
         BooleanSupplier isSharerDown,
         String dataPrefix,
@@ -30,6 +32,7 @@ public record BucketUse(
     /** For a use that is as old as the cluster, so that every move carries its label. */
     public BucketUse(
             Register record,
+            Register marks,
             Supplier<List<Address>> sharers,
             BooleanSupplier isSharerDown,
             String dataPrefix,
@@ -37,6 +40,7 @@ public record BucketUse(
             Duration trialPeriod) {
         this(
                 record,
+                marks,
                 sharers,
                 isSharerDown,
                 dataPrefix,

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * But no data is put, or confirmed, unless the store's lifecycle rules are known to leave it alone.
  *
  * <p>A copy has the label too. So a run also starts only if its {@link ProvedEndpoints} and its {@link BucketSharers} see
- * the same objects, and its first put of data renews the label.
+ * the same objects. Its first put of data needs the latest of the {@link BucketMarks}, and renews the label.
  */
 public final class CheckedBucket implements Bucket {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedBucket.class);
@@ -55,6 +55,8 @@ public final class CheckedBucket implements Bucket {
     private final BucketTrial trial;
     private final ProvedEndpoints endpoints;
     private final BucketSharers sharers;
+    private final BucketMarks marks;
+    private final Awakening awakening;
     private final BucketUse use;
     private final Presence presence;
 
@@ -94,6 +96,8 @@ public final class CheckedBucket implements Bucket {
         this.endpoints = new ProvedEndpoints(loop, store, fresh);
         this.sharers = new BucketSharers(loop, network, fresh, use.sharers());
         this.label = new BucketLabel(loop, store, use, endpoints);
+        this.marks = new BucketMarks(loop, store, label, use, presence.name());
+        this.awakening = new Awakening(loop, use, sharers);
         this.trial = new BucketTrial(loop, store, presence.name());
         network.serve(
                 BucketSharers.HasKey.class,
@@ -146,15 +150,24 @@ public final class CheckedBucket implements Bucket {
 
     private CompletableFuture<Done> putBy(String key, Supplier<CompletableFuture<Done>> put) {
         return ifProved(() -> key.startsWith(use.dataPrefix())
-                ? rulesAsked.thenCompose(asked -> putData(put))
+                ? rulesAsked.thenCompose(asked -> putData(key, put))
                 : orRetryLater(followLabel()).thenCompose(known -> put.get()));
     }
 
-    private CompletableFuture<Done> putData(Supplier<CompletableFuture<Done>> put) {
+    private CompletableFuture<Done> putData(String key, Supplier<CompletableFuture<Done>> put) {
         return requireKept()
-                .thenCompose(kept -> put.get().thenCombine(renewLabelOnce(), (stored, waited) -> stored))
+                .thenCompose(kept -> put.get()
+                        .thenCombine(
+                                orRetryLater(marks.requireLatest())
+                                        .thenCombine(renewLabelOnce(), (found, waited) -> found),
+                                (stored, allowed) -> stored))
+                .thenCompose(stored -> awakening.requireNews(key))
                 .thenCompose(stored -> orRetryLater(followLabel()))
-                .thenCompose(stored -> ifProved(this::requireKept));
+                .thenCompose(stored -> ifProved(this::requireKept))
+                .thenApply(stored -> {
+                    marks.advance();
+                    return stored;
+                });
     }
 
     /** It is asked after a put too, whose own answer may name a rule. */
@@ -181,8 +194,12 @@ public final class CheckedBucket implements Bucket {
             CompletableFuture<Done> renewed = loop.retry(
                     FAULTY_PERIOD,
                     () -> true,
-                    () -> orRetryLater(label.renew()
-                            .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE))));
+                    () -> orRetryLater(label.renew(marks::requireLatest).thenCompose(own -> {
+                        if (own) {
+                            marks.advance();
+                        }
+                        return own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE);
+                    })));
             loop.when(renewed, waited::complete, waited::completeExceptionally);
             loop.schedule(loop.timings().metadataHedge(), () -> {
                 if (!waited.isDone() && !use.isSharerDown().getAsBoolean()) {
@@ -317,6 +334,7 @@ public final class CheckedBucket implements Bucket {
     private void scheduleRound(Duration pause) {
         nextRound = loop.schedule(pause, () -> {
             nextRound = null;
+            awakening.notice();
             look = verifyLabel();
             finishRound();
         });
@@ -328,6 +346,7 @@ public final class CheckedBucket implements Bucket {
         }
         triedAtNs = loop.nowNs();
         return trial.run()
+                .thenCompose(done -> marks.requireLatest())
                 .thenCompose(done -> sharers.requireSameBucket(false))
                 .thenCompose(done -> store.isListed(labelKey))
                 .thenApply(listed -> {

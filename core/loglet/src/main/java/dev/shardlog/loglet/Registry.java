@@ -131,6 +131,11 @@ public interface Registry {
     /** Sees every fence stored before this call began, or fails transiently. Calls are batched. */
     CompletableFuture<Boolean> isFenced(long incarnation);
 
+    /** Whether this node has heard of the fence already. */
+    default boolean isKnownFenced(long incarnation) {
+        return false;
+    }
+
     /**
      * Tells the cluster how far open segments are stored, so that it knows even if the store forgets and this node dies.
      * It completes without waiting for a disk, or fails transiently.

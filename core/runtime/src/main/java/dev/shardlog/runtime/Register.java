@@ -12,6 +12,11 @@ public interface Register {
     /** It may be late, but is empty only if nothing had been written when the call began. */
     CompletableFuture<Optional<String>> read();
 
+    /** Completes once reads show all that had been written when the call began. */
+    default CompletableFuture<Done> catchUp() {
+        return Done.now();
+    }
+
     /** Writes the value if the present one is {@code old}, or null for none, and returns whichever is there then. */
     CompletableFuture<String> replace(@Nullable String old, String value);
 }

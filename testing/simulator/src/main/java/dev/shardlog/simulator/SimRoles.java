@@ -128,6 +128,7 @@ public final class SimRoles {
                 presence,
                 new BucketUse(
                         record,
+                        record.marks(),
                         () -> record.usersBesides(node.name()),
                         () -> record.isDownBesides(node.name()),
                         ObjectLog.DATA_PREFIX,
@@ -158,6 +159,7 @@ public final class SimRoles {
                 presence,
                 new BucketUse(
                         record,
+                        record.marks(),
                         () -> record.usersBesides(node.name()),
                         () -> record.isDownBesides(node.name()),
                         SnapshotPointers.PREFIX,

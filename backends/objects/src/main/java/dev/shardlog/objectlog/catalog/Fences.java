@@ -48,7 +48,8 @@ public final class Fences {
                 .thenCombine(registry.isFenced(incarnation), (heard, fenced) -> fenced);
         Runnable askStore = () -> loop.when(
                 bucket.get(Keys.fence(incarnation)),
-                fence -> answer.complete(fence.isPresent()),
+                // A sealer that is on a copy of the bucket has stored its fence only there.
+                fence -> answer.complete(fence.isPresent() || registry.isKnownFenced(incarnation)),
                 failure -> loop.when(
                         loop.within(loop.timings().fenceCheck(), "the fence check", fromRegistry),
                         answer::complete,

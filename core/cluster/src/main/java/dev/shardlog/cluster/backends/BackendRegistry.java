@@ -273,7 +273,7 @@ public final class BackendRegistry implements Registry {
 
     @Override
     public CompletableFuture<Done> fence(long incarnation) {
-        return metadata.state().fences().contains(incarnation)
+        return isKnownFenced(incarnation)
                 ? Done.now()
                 : metadata.commit(new MemberCommand.Fence(incarnation)).thenApply(state -> Done.DONE);
     }
@@ -303,6 +303,11 @@ public final class BackendRegistry implements Registry {
     @Override
     public CompletableFuture<Boolean> isFenced(long incarnation) {
         return metadata.sync().thenApply(state -> state.fences().contains(incarnation));
+    }
+
+    @Override
+    public boolean isKnownFenced(long incarnation) {
+        return metadata.state().fences().contains(incarnation);
     }
 
     @Override

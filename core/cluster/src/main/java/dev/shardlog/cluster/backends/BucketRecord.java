@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Register;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class BucketRecord implements Register {
     private static final String BACKENDS = BackendSpec.LABELS;
     private static final String FORMER = "former-buckets/";
     private static final String FORMER_LABELS = "former-labels/";
+
+    private static final String MARKS = "marks/";
 
     private final Metadata metadata;
     private final String key;
@@ -76,10 +79,21 @@ public final class BucketRecord implements Register {
                 .toList();
     }
 
+    /** The record of the same bucket's latest mark. */
+    public Register marks() {
+        return new BucketRecord(metadata, MARKS + key, uses);
+    }
+
+    @Override
+    public CompletableFuture<Done> catchUp() {
+        return metadata.sync().thenApply(state -> Done.DONE);
+    }
+
+    /** Only a label's absence has to be confirmed. */
     @Override
     public CompletableFuture<Optional<String>> read() {
         Optional<String> known = valueIn(metadata.state());
-        return known.isPresent()
+        return known.isPresent() || key.startsWith(MARKS)
                 ? completedFuture(known)
                 : metadata.sync().thenApply(state -> {
                     if (!state.isCreated()) {

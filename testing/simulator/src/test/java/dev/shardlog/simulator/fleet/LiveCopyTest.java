@@ -1,5 +1,6 @@
 package dev.shardlog.simulator.fleet;
 
+import dev.shardlog.protocol.Append;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,18 +11,37 @@ import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator copies the bucket while nodes run, and later starts every service on that copy. */
 class LiveCopyTest {
     private final Scene scene = new Scene(1, OBJECTS);
+    private final SimBucket real = scene.cluster.bucket();
+    private final SimBucket copy = new SimBucket(scene.world);
 
-    @Test
-    @KnownBug(id = "loss-858", failsWith = "the only bucket with the second write")
-    void aCopyThatLacksWritesDoesNotDisplaceTheBucket() {
-        SimBucket real = scene.cluster.bucket();
-        SimBucket copy = new SimBucket(scene.world);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void aCopyThatLacksWritesDoesNotDisplaceTheBucket(int restMillis) {
         scene.call(0).await();
+        scene.runMillis(restMillis);
+        assertACopyOfNowDoesNotDisplaceTheBucket(2);
+    }
+
+    /** No write waits for a mark, and steady writes get one a second. */
+    @Test
+    @KnownBug(id = "loss-858", failsWith = "lacks the cluster's latest mark")
+    void norDoesOneThatLacksOnlyTheLastSecondOfALoad() {
+        for (int write = 0; write < 30; write++) {
+            scene.call(0).await();
+        }
+        assertACopyOfNowDoesNotDisplaceTheBucket(31);
+    }
+
+    private void assertACopyOfNowDoesNotDisplaceTheBucket(long writes) {
         copy.objects().putAll(real.objects());
         scene.call(0).await();
         scene.switchTo(BROKERS);
@@ -30,15 +50,89 @@ class LiveCopyTest {
         scene.order(OBJECTS);
         scene.runMillis(5000);
         scene.until("the write ends", scene.call(0).attempt(Duration.ofSeconds(5))::isDone);
+        assertThat(scene.cluster.condition("object-log-1").toString()).contains("lacks the cluster's latest mark");
 
         restartOn(real);
         assertThat(scene.cluster.condition("object-log-1").toString())
                 .as("the only bucket with the second write")
-                .doesNotContain("lacks the cluster's label");
+                .doesNotContain("lacks the cluster's");
+        assertThat(scene.verify()).isBetween(writes, writes + 1);
+    }
+
+    @Test
+    void aWholeCopyIsUsedAndMarksDoNotPileUp() {
+        for (int second = 0; second < 10; second++) {
+            scene.call(0).await();
+            scene.runMillis(1500);
+        }
+        scene.runMillis(60_000);
+        List<String> atRest = real.keys("_label/");
+        scene.runMillis(20_000);
+        assertThat(real.keys("_label/")).isEqualTo(atRest).filteredOn(key -> key.contains(".")).hasSize(2);
+        copy.objects().putAll(real.objects());
+        restartOn(copy);
+        scene.call(0).await();
+        scene.until("the shard is on objects", () -> scene.open(0).backend().equals(OBJECTS));
+        assertThat(scene.verify()).isEqualTo(11);
+    }
+
+    @Test
+    void aServiceThatSleptWhileAnotherStartedOnACopyConfirmsNothing() {
+        List<String> sleepers = writerAndService();
+        isolate(sleepers);
+        sleepers.forEach(name -> scene.cluster.node(name).pause());
+        startTheOthersOnACopy(sleepers);
+        sleepers.forEach(name -> scene.cluster.node(name).resume());
+
+        assertNoWriteIsAcknowledged(sleepers.getFirst());
+    }
+
+    /** To them, the metadata and the other service are down, and writes must then go on. */
+    @Test
+    @KnownBug(id = "loss-858", failsWith = "acknowledged in the bucket that was left")
+    void norDoesOneThatWasCutOff() {
+        List<String> apart = writerAndService();
+        isolate(apart);
+        startTheOthersOnACopy(apart);
+
+        assertNoWriteIsAcknowledged(apart.getFirst());
+    }
+
+    private List<String> writerAndService() {
+        scene.call(0).await();
+        scene.runMillis(3000);
+        return List.of(
+                scene.owner(0), scene.open(0).placement().holders().getFirst().name());
+    }
+
+    /** The client stays with them. */
+    private void isolate(List<String> nodes) {
+        Predicate<String> isApart = name -> nodes.contains(name) || name.equals("app");
+        scene.world.wires().drop(message -> isApart.test(message.from()) != isApart.test(message.to()));
+    }
+
+    private void startTheOthersOnACopy(List<String> apart) {
+        copy.objects().putAll(real.objects());
+        restartOn(
+                copy,
+                scene.cluster.names(Role.OBJECT_LOG).stream()
+                        .filter(service -> !apart.contains(service))
+                        .toList());
+        assertThat(copy.keys("fences/")).isNotEmpty();
+    }
+
+    private void assertNoWriteIsAcknowledged(String writer) {
+        CompletableFuture<Boolean> isLogged =
+                scene.call(0).sendTo(writer).thenApply(answers -> answers.verdict(0) == Append.Verdict.LOGGED);
+        scene.runMillis(10_000);
+        assertThat(isLogged.getNow(false)).as("acknowledged in the bucket that was left").isFalse();
     }
 
     private void restartOn(SimBucket bucket) {
-        List<String> services = scene.cluster.names(Role.OBJECT_LOG);
+        restartOn(bucket, scene.cluster.names(Role.OBJECT_LOG));
+    }
+
+    private void restartOn(SimBucket bucket, List<String> services) {
         services.forEach(service -> scene.cluster.node(service).kill());
         for (String service : services) {
             scene.cluster.setBucket(service, bucket);

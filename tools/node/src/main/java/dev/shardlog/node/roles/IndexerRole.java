@@ -44,6 +44,7 @@ final class IndexerRole {
                 host.presence(),
                 new BucketUse(
                         record,
+                        record.marks(),
                         () -> record.usersBesides(host.presence().name()),
                         () -> record.isDownBesides(host.presence().name()),
                         SnapshotPointers.PREFIX,

@@ -34,6 +34,7 @@ final class ObjectLogRole {
                     host.presence(),
                     new BucketUse(
                             record,
+                            record.marks(),
                             () -> record.usersBesides(node.config().name()),
                             () -> record.isDownBesides(node.config().name()),
                             ObjectLog.DATA_PREFIX,
