@@ -1,12 +1,13 @@
-# hang-853: a rule for cold storage goes unseen if the keys may not read it
+# hang-853: a rule for cold storage went unseen if the keys might not read it
 
-**Open.** It is what [loss-458](loss-458.md) left. **Found by** a model, by reading.
+**Fixed** in 0.7.0. It is what [loss-458](loss-458.md) left. **Found by** a model, by reading.
 
-**How it shows.** The keys lack `s3:GetLifecycleConfiguration`, and a rule moves the cluster's objects to `GLACIER` or `DEEP_ARCHIVE`. The bucket counts as fit, so the log leaves the brokers for it.
-Once the rule has acted, that log cannot be read until its objects are restored in the store.
+**How it showed.** The keys lacked `s3:GetLifecycleConfiguration`, and a rule moved the cluster's objects to `GLACIER`. The bucket counted as fit, so the log left the brokers for it.
 
-**Cause.** `S3Lifecycle` takes a refusal for "no rule". No answer about an object names such a rule ahead of time.
+**Cause.** `S3Lifecycle` took a refusal for "no rule". No answer about an object names such a rule ahead of time.
 
-**Not taken.** Calling every such bucket unfit is the only fix. Sound clusters whose keys lack that right would then, at their upgrade, refuse switches to objects and fill their brokers.
+**Fix.** Only `NoSuchLifecycleConfiguration` means that. After any other refusal the rules are unknown, and the bucket gets no data until the keys have the right, or an operator sets `lifecycle_checked`. See [the decision](../lifecycle-rules.md).
 
-**Test.** `HiddenLifecycleTest` is expected to fail. On a mock, it shows that the bucket raises no objection. No store with cold storage was tried.
+**Cost.** A sound cluster with narrow keys needs one of those two before its upgrade. That is why 0.6.0 left this open.
+
+**Test.** `LifecycleRulesTest.rulesThatHaveNotBeenReadAreUnknown`, which replaces `HiddenLifecycleTest`. No store with cold storage was tried.

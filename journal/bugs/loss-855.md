@@ -1,18 +1,19 @@
-# loss-855: shards still write, and fall back, to a bucket whose lifecycle rule will delete their log
+# loss-855: shards still wrote to a bucket whose lifecycle rule would delete their log
 
-**Open,** but for fallbacks. It is what [loss-203](loss-203.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+**Fixed** in 0.7.0; for fallbacks in 0.6.0. It is what [loss-203](loss-203.md) left. **Found by** a model, by reading.
 
-**How it shows.** A lifecycle rule expires the cluster's objects, as health says, and a shard is on objects or falls back there. Writes are acknowledged, and lost when the rule acts.
+**How it showed.** A lifecycle rule expired the cluster's objects, as health said, and a shard was on objects. Writes were acknowledged, and lost when the rule acted.
 
-**Cause.** Only switches and the steps that give up a copy ask whether the bucket is fit.
+**Cause.** Only switches, fallbacks and the steps that give up a copy asked whether the bucket was fit.
 
-**Fix, for fallbacks only.** A service that knows of a rule records that in the metadata (`ExpiringBuckets`), and writers then choose its backend as little as an excluded one. Without a rule nothing is sent.
+**Fix.** `CheckedBucket` neither puts nor confirms data, of the log or of a snapshot, under a rule or while the rules are unknown. A service that knows of a rule records that (`ExpiringBuckets`).
+Writers then leave its backend, with their idle shards too, and the coordinator drains it at 50 MB a second. No order changes, so shards return once the rule is removed.
 
-**Cost.** Under a rule, writes wait while the brokers are down.
+**Cost.** Under a rule, brokers hold the whole log, no snapshot lets it be trimmed, and writes wait while the brokers are down.
 
-**Dropped unbuilt.** Heeding every fault that health calls unfit: those include a store that was unreachable for 5 s, and lost older history. Having writers poll: it adds calls for a fit bucket.
+**Not taken.** The coordinator could order a switch and a drain. But that would replace the operator's order, and leave the backend excluded. Heeding every fault that health calls unfit would drain a store that was unreachable for 5 s.
 
-**Left.** A shard that is ordered to objects, or is there already, still writes there. No refusal was built, for lack of time: it would stop every such shard at the sight of any rule, even one that is longer than the retention.
-Shards also still fall back before the rule is on record, and to a bucket that is unfit for another reason.
+**Limits.** A rule that acts before the drain has ended still takes what is left, as does one for which brokers have no room. Snapshots and the archive have nowhere else to go.
 
-**Test.** `BrokerRetentionTest.noShardFallsBackToABucketWithALifecycleRule` was seen to fail first. `aShardThatWasOrderedToObjectsTakesNoWriteUnderALifecycleRule` is expected to fail.
+**Tests.** In `BrokerRetentionTest`: `noShardFallsBackToABucketWithALifecycleRule`, `aShardThatWasOrderedToObjectsTakesNoWriteUnderALifecycleRule` and `theLogIsSavedFromALifecycleRuleAndReturnsOnceThatIsRemoved`.
+The second now kills the brokers, since its write would otherwise be rightly acknowledged there.

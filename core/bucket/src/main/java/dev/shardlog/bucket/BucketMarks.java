@@ -24,8 +24,11 @@ final class BucketMarks {
 
     private static final int BURST = 10;
 
-    /** The one before the last stays too, for a node whose metadata is late. */
+    /** Of the marks that a listing shows. A node whose metadata is older finds a later mark only in a listing, which may be late. */
     private static final int KEPT = 2;
+
+    private static final int MARKS_PER_SWEEP = 16;
+    private static final int MOST_DELETED = 1000;
 
     private record Mark(String label, long number) {
         /** A mark of an earlier label counts for nothing, so each label starts at 0, which is not stored. */
@@ -38,8 +41,8 @@ final class BucketMarks {
                             .orElse(0L));
         }
 
-        Mark plus(int steps) {
-            return new Mark(label, number + steps);
+        Mark next() {
+            return new Mark(label, number + 1);
         }
 
         String folder() {
@@ -134,20 +137,29 @@ final class BucketMarks {
         return use.record()
                 .read()
                 .thenCompose(id -> use.marks().read().thenCompose(before -> {
-                    Mark next = Mark.latest(id.orElse(""), before).plus(1);
+                    Mark next = Mark.latest(id.orElse(""), before).next();
                     String value = next.label() + " " + next.number() + " " + node;
                     return requireOwn(id)
                             .thenCompose(own -> store.putInReserve(next.key(), new byte[1]))
                             .thenCompose(stored -> requireOwn(id))
                             .thenCompose(own -> use.marks().replace(before.orElse(null), value))
                             .thenApply(winner -> {
-                                if (winner.equals(value) && next.number() > KEPT) {
-                                    loop.detach(store.delete(
-                                            List.of(next.plus(-KEPT).key())));
+                                if (winner.equals(value) && next.number() % MARKS_PER_SWEEP == 0) {
+                                    loop.detach(sweep(next));
                                 }
                                 return winner.equals(value);
                             });
                 }));
+    }
+
+    private CompletableFuture<Done> sweep(Mark recorded) {
+        return store.listAll(BucketLabel.PREFIX, "").thenCompose(items -> {
+            List<String> listed = items.stream()
+                    .map(Bucket.Item::key)
+                    .filter(key -> key.startsWith(recorded.folder()) && key.compareTo(recorded.key()) <= 0)
+                    .toList();
+            return store.delete(listed.subList(0, Math.clamp(listed.size() - KEPT, 0, MOST_DELETED)));
+        });
     }
 
     /** A node whose bucket has been left must record no mark, since the cluster's bucket would lack it. */

@@ -44,7 +44,8 @@ final class SpareSurvey {
     CompletableFuture<Survey> of(SurveySpares request) {
         CompletableFuture<Survey> survey = surveys.get(request);
         if (survey == null) {
-            survey = run(request);
+            // A service that has just started knows of no rebuild, and of no run under which packs are named.
+            survey = context.registry().sync().thenCompose(synced -> run(request));
             surveys.put(request, survey);
             context.loop().after(survey, () -> context.loop().schedule(ANSWER_KEPT, () -> surveys.remove(request)));
         }

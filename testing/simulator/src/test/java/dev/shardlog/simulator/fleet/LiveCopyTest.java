@@ -1,11 +1,11 @@
 package dev.shardlog.simulator.fleet;
 
-import dev.shardlog.protocol.Append;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
@@ -61,19 +61,22 @@ class LiveCopyTest {
 
     @Test
     void aWholeCopyIsUsedAndMarksDoNotPileUp() {
-        for (int second = 0; second < 10; second++) {
+        for (int second = 0; second < 40; second++) {
             scene.call(0).await();
             scene.runMillis(1500);
         }
         scene.runMillis(60_000);
         List<String> atRest = real.keys("_label/");
         scene.runMillis(20_000);
-        assertThat(real.keys("_label/")).isEqualTo(atRest).filteredOn(key -> key.contains(".")).hasSize(2);
+        assertThat(real.keys("_label/"))
+                .isEqualTo(atRest)
+                .filteredOn(key -> key.contains("."))
+                .hasSizeBetween(2, 18);
         copy.objects().putAll(real.objects());
         restartOn(copy);
         scene.call(0).await();
         scene.until("the shard is on objects", () -> scene.open(0).backend().equals(OBJECTS));
-        assertThat(scene.verify()).isEqualTo(11);
+        assertThat(scene.verify()).isEqualTo(41);
     }
 
     @Test
@@ -125,7 +128,9 @@ class LiveCopyTest {
         CompletableFuture<Boolean> isLogged =
                 scene.call(0).sendTo(writer).thenApply(answers -> answers.verdict(0) == Append.Verdict.LOGGED);
         scene.runMillis(10_000);
-        assertThat(isLogged.getNow(false)).as("acknowledged in the bucket that was left").isFalse();
+        assertThat(isLogged.getNow(false))
+                .as("acknowledged in the bucket that was left")
+                .isFalse();
     }
 
     private void restartOn(SimBucket bucket) {

@@ -19,6 +19,7 @@ import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
@@ -30,9 +31,12 @@ import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -411,9 +415,26 @@ final class SparePacksTest {
             scene.runMillis(5000);
             scene.cluster.reboot("object-log-1");
         }
+        assertThat(surveyOfANewRun(scene)).as("before the pack is listed").isCompletedExceptionally();
         scene.runMillis(100_000);
 
         assertThat(gapStarts(scene)).containsExactly(6L);
+    }
+
+    /** The request reaches the service before the metadata does. */
+    private static CompletableFuture<?> surveyOfANewRun(Scene scene) {
+        Wires.Rule deaf = scene.world
+                .wires()
+                .hold(message ->
+                        message.from().startsWith("metadata") && message.to().equals("object-log-1"));
+        scene.cluster.reboot("object-log-1");
+        CompletableFuture<?> survey = scene.app
+                .network()
+                .call(World.addressOf("object-log-1"), new SurveySpares(0, List.of()), Duration.ofSeconds(5));
+        scene.runMillis(50);
+        deaf.lift();
+        scene.until("its answer", survey::isDone);
+        return survey;
     }
 
     @Test

@@ -1,0 +1,13 @@
+# loss-1030: a service that had just started hid unlisted packs from a recovery
+
+**Fixed** in 0.7.0. **Found by** a model, when an unrelated change moved a simulated test's draws. Not tried on real processes.
+
+**How it showed.** After `recover`, the bucket's copy of a segment was not listed yet, and the service restarted. The shard opened with a gap in place of five writes that the bucket had.
+
+**Cause.** `SpareSurvey` read the metadata as soon as it was asked. A new run had none yet, so it knew of no rebuild and of no run under which packs are named, and went by the listing alone.
+
+**Fix.** It first brings its metadata up to date, as `BucketSurvey` does. **Cost:** one round trip for each survey.
+
+**A wrong guess.** I first blamed the bucket's new marks, which did have a flaw under late listings ([loss-858](loss-858.md)).
+
+**Test.** `SparePacksTest.unlistedPacksOfASegmentThatTheMetadataLostComeBackAfterRestarts`, which now also asks a run that has yet to hear from the metadata.
