@@ -63,11 +63,6 @@ final class InnerHits implements FollowUp {
                 .putObject("bool")
                 .putArray("should");
         any.addObject().putObject("terms").set(field, values);
-        // A group of doubles also holds the longs that round to it, which a query tells apart.
-        if (groups.stream()
-                .anyMatch(group -> group.isFloatingPointNumber() && Math.abs(group.doubleValue()) >= 0x1p53)) {
-            any.addObject().putObject("exists").put("field", field);
-        }
         if (values.size() < groups.size()) {
             any.addObject().withObject("/bool/must_not/exists").put("field", field);
         }

@@ -454,19 +454,14 @@ class PairedFeaturesTest {
 
     /** OpenSearch has no such field. */
     @Test
-    void theGroupsOfACollapseHoldLongCodesBesideFractions() {
-        shop(
-                "{}",
-                "{'code':0.5}",
-                "{'code':1234567890123456789}",
-                "{'code':1234567890123456789}",
-                "{'code':-9007199254740993}");
+    void theGroupsOfACollapseHoldTheLargestExactNumbersBesideFractions() {
+        shop("{}", "{'code':-9007199254740992}", "{'code':0.5}", "{'code':93e17}", "{'code':93e17}", "{'code':9007199254740992}");
 
         assertThat(search("{'sort':'code','collapse':{'field':'code','inner_hits':{'name':'all'}}}")
                         .at("/hits/hits")
                         .values())
                 .map(hit -> hit.at("/inner_hits/all/hits/total/value").intValue())
-                .containsExactly(1, 1, 2);
+                .containsExactly(1, 1, 1, 2);
     }
 
     /** Clients could not parse the answer. */

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.apply;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -74,6 +75,42 @@ class NumbersTest {
         }
         assertThat(rig.count("shop", "{\"range\":{\"code\":{\"gt\":1234567890123456788}}}"))
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "'aggs':{'a':{'terms':{'field':'code'}}}",
+        "'aggs':{'a':{'cardinality':{'field':'code'}}}",
+        "'aggs':{'a':{'range':{'field':'code','ranges':[{'to':1234567890123456790}]}}}",
+        "'aggs':{'a':{'histogram':{'field':'code','interval':1e18}}}",
+        "'sort':'code'",
+        "'collapse':{'field':'code'}",
+        "'docvalue_fields':['code']"
+    })
+    void longCodesBesideAFractionAreNeverTakenForEachOther(String use) {
+        Rig rig = codesBesideAFraction();
+
+        assertThatThrownBy(() -> rig.search("shop", ("{" + use + "}").replace('\'', '"')))
+                .hasMessageContaining("[code], which has both fractions and whole numbers beyond 2^53");
+        assertThat(ids(rig.search("shop", ("{'query':{'range':{'code':{'lt':100}}}," + use + "}").replace('\'', '"'))))
+                .containsExactly("24.99");
+    }
+
+    @Test
+    void theyAreStillSummedAndShown() {
+        JsonNode answer = codesBesideAFraction().search("shop", """
+                {"query":{"term":{"code":1234567890123456789}},"fields":["code"],"aggs":{"all":{"sum":{"field":"code"}}}}""");
+
+        assertThat(answer.at("/hits/hits/0/fields/code").toString()).isEqualTo("[1234567890123456789]");
+        assertThat(answer.at("/aggregations/all/value").doubleValue()).isEqualTo((double) 1234567890123456789L);
+    }
+
+    private static Rig codesBesideAFraction() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        List.of("1234567890123456789", "1234567890123456790", "24.99")
+                .forEach(code -> rig.append(Write.upsert("shop", code, "{\"code\":" + code + "}")));
+        rig.refresh("shop");
+        return rig;
     }
 
     @Test

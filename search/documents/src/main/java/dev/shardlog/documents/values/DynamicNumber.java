@@ -29,10 +29,14 @@ public record DynamicNumber(boolean whole, long indexed) {
         return new DynamicNumber(false, Values.ordered(nearest));
     }
 
+    /** Whether a double tells this number from its neighbours. */
+    public static boolean fitsDouble(long whole) {
+        return -EXACT_IN_DOUBLE <= whole && whole <= EXACT_IN_DOUBLE;
+    }
+
     /** The same number as a double, unless that would change it. */
     public DynamicNumber asReal() {
-        return whole && -EXACT_IN_DOUBLE <= indexed && indexed <= EXACT_IN_DOUBLE
-                ? new DynamicNumber(false, Values.ordered((double) indexed))
+        return whole && fitsDouble(indexed) ? new DynamicNumber(false, Values.ordered((double) indexed))
                 : this;
     }
 

@@ -1,5 +1,7 @@
 package dev.shardlog.index.hits;
 
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's reader of a field to sort or aggregate by, in one segment. It gives a keyword's term numbers, a boolean's 0
- * and 1, and the longs and the doubles of a dynamic number as one column of doubles.
+ * and 1, and the longs and the doubles of a dynamic number as one column of doubles. It refuses a long that would then equal its
+ * neighbour, unless it is {@linkplain #rounding for arithmetic}.
  */
 public final class FieldReader {
     /** Stands for the keyword of a document that has none. */
@@ -39,6 +42,9 @@ public final class FieldReader {
     private final Entries first = new Entries();
     private final Entries second = new Entries();
     private final Entries joined = new Entries();
+
+    /** The field's path, if its longs have to stay apart as doubles. */
+    private @Nullable String exactPath;
 
     public FieldReader(ColumnReader numbers) {
         this(numbers, null, null, null);
@@ -77,13 +83,21 @@ public final class FieldReader {
             return new FieldReader(segment.column(field, column.hasTerms()), null, null, otherwise);
         }
         String realsField = Field.realsOf(field);
-        return segment.mayHave(field)
+        FieldReader mixed = segment.mayHave(field)
                 ? new FieldReader(
                         segment.column(field, false),
                         whole -> Values.ordered((double) whole),
                         segment.mayHave(realsField) ? segment.column(realsField, false) : null,
                         otherwise)
                 : new FieldReader(segment.column(realsField, false), null, null, otherwise);
+        mixed.exactPath = column.path();
+        return mixed;
+    }
+
+    /** Has it give each long's nearest double, as sums and scores take it from any field. */
+    public FieldReader rounding() {
+        exactPath = null;
+        return this;
     }
 
     /** For a keyword's terms. */
@@ -106,6 +120,9 @@ public final class FieldReader {
             int[] some = Arrays.copyOfRange(docs, from, Math.min(count, from + BATCH));
             readAll(column, some, first);
             for (int i = 0; convert != null && i < first.size; i++) {
+                if (exactPath != null && !DynamicNumber.fitsDouble(first.values[i])) {
+                    throw Failure.invalid("cannot sort or group by [" + exactPath + "], which has both fractions and whole numbers beyond 2^53; filter those out, or load a new index that declares it a long or a keyword");
+                }
                 first.values[i] = convert.applyAsLong(first.values[i]);
             }
             if (more != null) {

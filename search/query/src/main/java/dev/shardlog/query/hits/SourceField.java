@@ -1,5 +1,6 @@
 package dev.shardlog.query.hits;
 
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.FieldOptions;
@@ -36,6 +37,7 @@ public record SourceField(
         String path,
         SourcePaths sourcePaths,
         FieldType type,
+        boolean dynamicNumber,
         int ignoreAbove,
         @Nullable Analysis normalizer,
         @Nullable String nullValue,
@@ -87,6 +89,7 @@ public record SourceField(
                                 path,
                                 SourcePaths.of(mapping, path, stored.contains(path)),
                                 field.type(),
+ field.dynamicNumber(),
                                 field.ignoreAbove(),
                                 mapping.normalizerOf(field),
                                 field.options().values().nullValue(),
@@ -142,6 +145,10 @@ public record SourceField(
                     yield nodes.numberNode((float) Values.real(Values.number(path, FieldType.FLOAT, text)));
                 }
                 case DOUBLE -> {
+                    DynamicNumber number = dynamicNumber ? DynamicNumber.of(path, text).asReal() : null;
+                    if (number != null && number.whole()) {
+                        yield nodes.numberNode(number.indexed());
+                    }
                     double real = Values.real(Values.number(path, type, text));
                     yield nodes.numberNode(scale == 0 ? real : Math.round(real * scale) / scale);
                 }
