@@ -96,17 +96,7 @@ class CapacityTest {
     @ParameterizedTest
     @ValueSource(strings = {"new", "others"})
     void aDeclarationLeavesTheLastFieldToAnAcknowledgedWrite(String index) {
-        Rig rig = new Rig(1, 1, 1).startAll();
-        rig.create("shop", "{}");
-        rig.create("others", "{}");
-        // This header stands for the fields of forty indexes, which take minutes to simulate.
-        ByteBuffer header =
-                ByteBuffer.wrap(rig.state.values().get("indexes/others").bytes().clone());
-        header.putLong(Long.BYTES, Capacity.MAX_FIELDS - 1);
-        rig.commit(new Command.Put(
-                Map.of(), Map.of("indexes/others", header.array(), Creations.COMPLETE, Wire.encode(true)), List.of()));
-        rig.nodes.get("indexer-1").pause();
-        rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
+        Rig rig = withAnUnappliedField(Capacity.MAX_FIELDS - 1);
 
         String field = "{\"properties\":{\"f\":{\"type\":\"long\"}}}";
         var declared = index.equals("new")
@@ -117,6 +107,32 @@ class CapacityTest {
 
         assertThatThrownBy(() -> rig.await(declared)).hasMessageContaining("400000");
         assertThat(rig.document("shop", "a")).isNotNull();
+    }
+
+    @Test
+    void soDoesOneThatItselfMakesFieldsScarce() {
+        Rig rig = withAnUnappliedField(Capacity.MAX_FIELDS / 2);
+
+        var declared = rig.indexes.extend("others", "{\"properties\":{\"f\":{\"type\":\"long\"}}}".getBytes(StandardCharsets.UTF_8));
+        rig.world.runFor(Duration.ofSeconds(4));
+        assertThat(declared).isNotDone();
+        rig.nodes.get("indexer-1").resume();
+        assertThat(rig.await(declared).get("acknowledged").asBoolean()).isTrue();
+    }
+
+    private static Rig withAnUnappliedField(int taken) {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.create("shop", "{}");
+        rig.create("others", "{}");
+        // This header stands for the fields of forty indexes, which take minutes to simulate.
+        ByteBuffer header =
+                ByteBuffer.wrap(rig.state.values().get("indexes/others").bytes().clone());
+        header.putLong(Long.BYTES, taken);
+        rig.commit(new Command.Put(
+                Map.of(), Map.of("indexes/others", header.array(), Creations.COMPLETE, Wire.encode(true)), List.of()));
+        rig.nodes.get("indexer-1").pause();
+        rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
+        return rig;
     }
 
     private static int rejected(Rig rig) {

@@ -260,20 +260,17 @@ public final class IndexClient {
                 state -> access.mappings.requireAll(state, Names.indexes(state, expression));
         return find(expression)
                 .thenApply(found -> Json.read(request))
-                .thenCompose(json -> access.read(indexes)
-                        .thenCompose(known -> awaitAnalysedFields(known, json))
-                        .thenCompose(applied -> declare(indexes, mapping -> Declaration.ofSettings(mapping, json))));
+                .thenCompose(json -> declare(
+                        indexes,
+                        mapping -> awaitAnalysedFields(mapping, json),
+                        mapping -> Declaration.ofSettings(mapping, json)));
     }
 
     /** An acknowledged write may be about to make a field that these settings would index in another way. */
-    private CompletableFuture<Done> awaitAnalysedFields(List<Mapping> indexes, JsonNode settings) {
-        CompletableFuture<Done> applied = Done.now();
-        for (Mapping mapping : indexes) {
-            if (Declaration.ofSettings(mapping, settings).indexesNewFieldsUnlike(mapping)) {
-                applied = applied.thenCompose(done -> earlier.awaitFields(mapping, Set.of(EarlierWrites.ANY_FIELD)));
-            }
-        }
-        return applied;
+    private CompletableFuture<Done> awaitAnalysedFields(Mapping mapping, JsonNode settings) {
+        return Declaration.ofSettings(mapping, settings).indexesNewFieldsUnlike(mapping)
+                ? earlier.awaitFields(mapping, Set.of(EarlierWrites.ANY_FIELD))
+                : Done.now();
     }
 
     private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
@@ -343,10 +340,11 @@ public final class IndexClient {
             if (Stream.of("dynamic", "dynamic_templates", "date_detection").anyMatch(json::has)) {
                 paths.add(EarlierWrites.ANY_FIELD);
             }
-            return access.read(state -> state)
-                    .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), paths))
+            return access.read(state -> Names.isIndex(state, Names.onlyIndex(state, name)))
+                    .thenCompose(exists -> exists ? Done.now() : documents.awaitIndexes())
                     .thenCompose(applied -> declare(
                             state -> List.of(resolve(state, name, generation)),
+                            mapping -> awaitFields(mapping, paths),
                             mapping -> Declaration.ofMappings(mapping, json)));
         });
     }
@@ -359,22 +357,55 @@ public final class IndexClient {
         return mapping;
     }
 
+    /**
+     * It waits before it plans, since planning has a deadline. A plan waits again if a swap has brought another index, or if the
+     * declaration itself makes fields scarce. Its command conflicts if that wait has changed anything.
+     *
+     * @param earlierWrites waits for the acknowledged writes to an index that the declaration could affect
+     */
     private CompletableFuture<JsonReply> declare(
-            Function<ClusterState, List<Mapping>> indexes, Function<Mapping, Declaration> request) {
-        return awaitScarceFields()
+            Function<ClusterState, List<Mapping>> indexes,
+            Function<Mapping, CompletableFuture<Done>> earlierWrites,
+            Function<Mapping, Declaration> request) {
+        Waits waits = new Waits(earlierWrites);
+        return access.read(state -> Map.entry(indexes.apply(state), Capacity.of(state)))
+                .thenCompose(found -> waits.cover(found.getKey(), found.getValue()))
                 .thenCompose(applied -> new Replanner(access, committer).commit(state -> {
                     Growth growth = new Growth(state);
                     Set<Analysis> untried = new LinkedHashSet<>();
-                    for (Mapping mapping : indexes.apply(state)) {
+                    List<Mapping> mappings = indexes.apply(state);
+                    for (Mapping mapping : mappings) {
                         Declaration declared = request.apply(mapping);
                         growth.declare(mapping, declared);
                         untried.addAll(declared.analysesBeyond(mapping.definition()));
                     }
-                    return documents
-                            .analysis
-                            .verify(List.copyOf(untried), caller.name())
+                    return waits.cover(mappings, growth.after())
+                            .thenCompose(covered -> documents.analysis.verify(List.copyOf(untried), caller.name()))
                             .thenApply(done -> growth.command());
                 }));
+    }
+
+    /** Does each of one declaration's waits once. */
+    private final class Waits {
+        private final Function<Mapping, CompletableFuture<Done>> ofIndex;
+        private final Set<String> scopes = new HashSet<>();
+        private boolean hasAwaitedAll;
+
+        Waits(Function<Mapping, CompletableFuture<Done>> ofIndex) {
+            this.ofIndex = ofIndex;
+        }
+
+        CompletableFuture<?> cover(List<Mapping> mappings, Capacity taken) {
+            CompletableFuture<?> waited = Done.now();
+            for (Mapping mapping : mappings) {
+                if (!scopes.contains(mapping.index())) {
+                    waited = waited.thenCompose(done -> ofIndex.apply(mapping)).thenRun(() -> scopes.add(mapping.index()));
+                }
+            }
+            return hasAwaitedAll || !taken.isScarce()
+                    ? waited
+                    : waited.thenCompose(done -> documents.awaitApplied()).thenRun(() -> hasAwaitedAll = true);
+        }
     }
 
     /** An acknowledged write to any index may need the last of the cluster's fields. */
@@ -383,11 +414,7 @@ public final class IndexClient {
     }
 
     /** An acknowledged write may be about to make or widen one of these fields. */
-    private CompletableFuture<Done> awaitFields(ClusterState state, String index, Set<String> paths) {
-        Mapping mapping = access.mappings.find(state, Names.presentScope(state, index));
-        if (mapping == null) {
-            return documents.awaitIndexes();
-        }
+    private CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
         boolean settled = paths.stream()
                 .allMatch(
                         path -> mapping.fields().containsKey(path) && !mapping.isWidenedBy(path, Field.DYNAMIC_DOUBLE));

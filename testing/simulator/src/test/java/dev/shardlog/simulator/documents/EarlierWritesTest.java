@@ -76,6 +76,12 @@ class EarlierWritesTest {
                 {"analysis":{"analyzer":{"default":null}}}""", "/x", "Red Shoes");
     }
 
+    @Test
+    void itWaitsForTheIndexThatASwapBringsMeanwhile() {
+        assertWaitsFor(Write.upsert("shop", "1", "{\"x\":\"Red Shoes\"}"), "PUT /live/_settings", """
+                {"analysis":{"analyzer":{"default":null}}}""", "/x", "Red Shoes");
+    }
+
     private static String inVariant(String type) {
         return "\"v\":{\"type\":\"nested\",\"properties\":{\"x\":{\"type\":\"" + type + "\"}}}";
     }
@@ -91,6 +97,8 @@ class EarlierWritesTest {
                 {"settings":{"analysis":{"analyzer":{"default":{"type":"keyword"}}}},
                  "mappings":{"properties":{"level":{"type":"byte"},"v":{"type":"nested","properties":{"sku":{"type":"keyword"}}}}}}""");
         http.await("PUT /shop/_doc/1", "{\"level\":100,\"v\":[" + KEY + "]}");
+        http.await("PUT /old", """
+                {"settings":{"analysis":{"analyzer":{"default":{"type":"keyword"}}}},"aliases":{"live":{}}}""");
         SimNode app = world.start("app");
         Producer producer = new Producer(app, new Clients(cluster).router(app), ProducerOptions.DEFAULT);
 
@@ -98,7 +106,12 @@ class EarlierWritesTest {
         world.await(producer.append(List.of(write)));
         CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
         http.sendTo("writer-1", route, body, null, declared::complete);
-        world.runFor(Duration.ofSeconds(2));
+        world.runFor(Duration.ofMillis(200));
+        if (route.contains("/live/")) {
+            http.sendTo("writer-2", "POST /_aliases", """
+                    {"actions":[{"remove":{"index":"old","alias":"live"}},{"add":{"index":"shop","alias":"live"}}]}""", null, swapped -> {});
+        }
+        world.runFor(Duration.ofMillis(1800));
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
 
         assertThat(world.await(declared).status()).isEqualTo(400);
