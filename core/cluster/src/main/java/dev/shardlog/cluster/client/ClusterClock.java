@@ -237,6 +237,16 @@ public final class ClusterClock {
             offsetMicros = Math.clamp(isNear ? offsetMicros : ownOffset(), low, high);
         }
 
+        /** Sources that all answer and agree need no tie broken, and each node would break it in its own way. */
+        private long medianWith(List<Long> cast, long forSilent) {
+            List<Long> votes = new ArrayList<>(cast);
+            boolean unanimous = readings.size() == sources.size() && allAgree(readings);
+            while (medianMicros != UNSET && !unanimous && votes.size() < SOURCES) {
+                votes.add(forSilent);
+            }
+            return lowerMedian(votes);
+        }
+
         private void closeOne() {
             open--;
             // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
@@ -283,14 +293,6 @@ public final class ClusterClock {
                 adopt(votes);
             }
         }
-    }
-
-    private long medianWith(List<Long> cast, long forSilent) {
-        List<Long> votes = new ArrayList<>(cast);
-        while (medianMicros != UNSET && votes.size() < SOURCES) {
-            votes.add(forSilent);
-        }
-        return lowerMedian(votes);
     }
 
     /** For a first time, which the next round with a quorum makes exact. */

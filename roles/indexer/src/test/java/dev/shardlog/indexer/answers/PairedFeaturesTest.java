@@ -455,7 +455,13 @@ class PairedFeaturesTest {
     /** OpenSearch has no such field. */
     @Test
     void theGroupsOfACollapseHoldTheLargestExactNumbersBesideFractions() {
-        shop("{}", "{'code':-9007199254740992}", "{'code':0.5}", "{'code':93e17}", "{'code':93e17}", "{'code':9007199254740992}");
+        shop(
+                "{}",
+                "{'code':-9007199254740992}",
+                "{'code':0.5}",
+                "{'code':93e17}",
+                "{'code':93e17}",
+                "{'code':9007199254740992}");
 
         assertThat(search("{'sort':'code','collapse':{'field':'code','inner_hits':{'name':'all'}}}")
                         .at("/hits/hits")

@@ -1,8 +1,8 @@
 package dev.shardlog.indexer.apply;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.shardlog.indexer.Rig;
@@ -78,15 +78,16 @@ class NumbersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "'aggs':{'a':{'terms':{'field':'code'}}}",
-        "'aggs':{'a':{'cardinality':{'field':'code'}}}",
-        "'aggs':{'a':{'range':{'field':'code','ranges':[{'to':1234567890123456790}]}}}",
-        "'aggs':{'a':{'histogram':{'field':'code','interval':1e18}}}",
-        "'sort':'code'",
-        "'collapse':{'field':'code'}",
-        "'docvalue_fields':['code']"
-    })
+    @ValueSource(
+            strings = {
+                "'aggs':{'a':{'terms':{'field':'code'}}}",
+                "'aggs':{'a':{'cardinality':{'field':'code'}}}",
+                "'aggs':{'a':{'range':{'field':'code','ranges':[{'to':1234567890123456790}]}}}",
+                "'aggs':{'a':{'histogram':{'field':'code','interval':1e18}}}",
+                "'sort':'code'",
+                "'collapse':{'field':'code'}",
+                "'docvalue_fields':['code']"
+            })
     void longCodesBesideAFractionAreNeverTakenForEachOther(String use) {
         Rig rig = codesBesideAFraction();
 

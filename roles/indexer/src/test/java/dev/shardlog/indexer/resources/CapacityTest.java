@@ -113,7 +113,8 @@ class CapacityTest {
     void soDoesOneThatItselfMakesFieldsScarce() {
         Rig rig = withAnUnappliedField(Capacity.MAX_FIELDS / 2);
 
-        var declared = rig.indexes.extend("others", "{\"properties\":{\"f\":{\"type\":\"long\"}}}".getBytes(StandardCharsets.UTF_8));
+        var declared = rig.indexes.extend(
+                "others", "{\"properties\":{\"f\":{\"type\":\"long\"}}}".getBytes(StandardCharsets.UTF_8));
         rig.world.runFor(Duration.ofSeconds(4));
         assertThat(declared).isNotDone();
         rig.nodes.get("indexer-1").resume();

@@ -36,8 +36,7 @@ public record DynamicNumber(boolean whole, long indexed) {
 
     /** The same number as a double, unless that would change it. */
     public DynamicNumber asReal() {
-        return whole && fitsDouble(indexed) ? new DynamicNumber(false, Values.ordered((double) indexed))
-                : this;
+        return whole && fitsDouble(indexed) ? new DynamicNumber(false, Values.ordered((double) indexed)) : this;
     }
 
     /** Like {@link Values#bound} for doubles, but a long code is not taken for the double next to it. */

@@ -21,7 +21,8 @@ final class MetricAggregator {
         DoubleSummaryStatistics squares = new DoubleSummaryStatistics();
         Window scratch = new Window();
         for (Matches.Part part : docs.parts()) {
-            FieldReader values = aggregator.open(part, metric.column(), metric.missing()).rounding();
+            FieldReader values =
+                    aggregator.open(part, metric.column(), metric.missing()).rounding();
             for (Matches.Run run : part.runs()) {
                 aggregator.read(values, run, scratch, batch -> {
                     for (int i = 0; i < batch.size; i++) {
@@ -39,7 +40,8 @@ final class MetricAggregator {
         // They are added in one order, so that rounding does not depend on the threads.
         Map<Integer, DoubleSummaryStatistics> bySegment = new ConcurrentSkipListMap<>();
         aggregator.workers.run(docs.parts(), docs.count(), Window::new, (part, scratch) -> {
-            FieldReader values = aggregator.open(part, metric.column(), metric.missing()).rounding();
+            FieldReader values =
+                    aggregator.open(part, metric.column(), metric.missing()).rounding();
             DoubleSummaryStatistics summary = new DoubleSummaryStatistics();
             for (Matches.Run run : part.runs()) {
                 aggregator.read(values, run, scratch, batch -> {

@@ -30,9 +30,13 @@ interface FunctionReader {
         return switch (function) {
             case null -> (docs, count, into) -> Arrays.fill(into, 0, count, 1);
             case ScoreFunction.FieldValue value ->
-                new OfField(value, FieldReader.of(segment, index, value.column(), null).rounding(), segment.maxDoc());
+                new OfField(
+                        value,
+                        FieldReader.of(segment, index, value.column(), null).rounding(),
+                        segment.maxDoc());
             case ScoreFunction.Decay decay -> {
-                FieldReader values = FieldReader.of(segment, index, decay.column(), null).rounding();
+                FieldReader values =
+                        FieldReader.of(segment, index, decay.column(), null).rounding();
                 yield (docs, count, into) -> fold(
                         values,
                         docs,

@@ -1,8 +1,7 @@
 package dev.shardlog.index.hits;
 
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.columns.Bounds;
@@ -13,6 +12,7 @@ import dev.shardlog.index.store.BooleanRepeats;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
@@ -121,7 +121,9 @@ public final class FieldReader {
             readAll(column, some, first);
             for (int i = 0; convert != null && i < first.size; i++) {
                 if (exactPath != null && !DynamicNumber.fitsDouble(first.values[i])) {
-                    throw Failure.invalid("cannot sort or group by [" + exactPath + "], which has both fractions and whole numbers beyond 2^53; filter those out, or load a new index that declares it a long or a keyword");
+                    throw Failure.invalid(
+                            "cannot sort or group by [" + exactPath
+                                    + "], which has both fractions and whole numbers beyond 2^53; filter those out, or load a new index that declares it a long or a keyword");
                 }
                 first.values[i] = convert.applyAsLong(first.values[i]);
             }

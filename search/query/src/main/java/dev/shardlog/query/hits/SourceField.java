@@ -1,12 +1,12 @@
 package dev.shardlog.query.hits;
 
-import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DateReading;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
@@ -89,7 +89,7 @@ public record SourceField(
                                 path,
                                 SourcePaths.of(mapping, path, stored.contains(path)),
                                 field.type(),
- field.dynamicNumber(),
+                                field.dynamicNumber(),
                                 field.ignoreAbove(),
                                 mapping.normalizerOf(field),
                                 field.options().values().nullValue(),
@@ -145,7 +145,8 @@ public record SourceField(
                     yield nodes.numberNode((float) Values.real(Values.number(path, FieldType.FLOAT, text)));
                 }
                 case DOUBLE -> {
-                    DynamicNumber number = dynamicNumber ? DynamicNumber.of(path, text).asReal() : null;
+                    DynamicNumber number =
+                            dynamicNumber ? DynamicNumber.of(path, text).asReal() : null;
                     if (number != null && number.whole()) {
                         yield nodes.numberNode(number.indexed());
                     }

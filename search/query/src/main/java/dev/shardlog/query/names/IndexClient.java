@@ -399,7 +399,8 @@ public final class IndexClient {
             CompletableFuture<?> waited = Done.now();
             for (Mapping mapping : mappings) {
                 if (!scopes.contains(mapping.index())) {
-                    waited = waited.thenCompose(done -> ofIndex.apply(mapping)).thenRun(() -> scopes.add(mapping.index()));
+                    waited = waited.thenCompose(done -> ofIndex.apply(mapping))
+                            .thenRun(() -> scopes.add(mapping.index()));
                 }
             }
             return hasAwaitedAll || !taken.isScarce()

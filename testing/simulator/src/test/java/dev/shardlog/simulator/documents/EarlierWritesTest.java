@@ -78,7 +78,8 @@ class EarlierWritesTest {
 
     @Test
     void itWaitsForTheIndexThatASwapBringsMeanwhile() {
-        assertWaitsFor(Write.upsert("shop", "1", "{\"x\":\"Red Shoes\"}"), "PUT /live/_settings", """
+        assertWaitsFor(
+                Write.upsert("shop", "1", "{\"x\":\"Red Shoes\"}"), "PUT /live/_settings", """
                 {"analysis":{"analyzer":{"default":null}}}""", "/x", "Red Shoes");
     }
 

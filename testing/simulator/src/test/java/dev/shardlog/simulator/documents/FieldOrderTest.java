@@ -12,6 +12,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -66,6 +67,26 @@ class FieldOrderTest {
     @Test
     void alsoWhenAWritersClockIsALittleWrong() {
         cluster.skewClock("writer-1", Duration.ofMillis(600));
+        world.runFor(Duration.ofSeconds(5));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    void alsoAfterEveryClockHasBeenSetBack() {
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        world.runFor(Duration.ofSeconds(5));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    @KnownBug(id = "loss-1040", failsWith = "the documents")
+    void alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate() {
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        world.runFor(Duration.ofSeconds(5));
+        cluster.node("writer-1").kill();
+        cluster.reboot("writer-1");
         world.runFor(Duration.ofSeconds(5));
         whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
         assertEarlierTypes();
@@ -141,7 +162,7 @@ class FieldOrderTest {
     }
 
     private void assertEarlierTypes() {
-        assertThat(count()).isEqualTo(2 * PAIRS);
+        assertThat(count()).as("the documents").isEqualTo(2 * PAIRS);
         IntStream.range(0, PAIRS).forEach(n -> assertThat(typeOf("size" + n)).isEqualTo(n % 5 == 0 ? "long" : "text"));
     }
 
