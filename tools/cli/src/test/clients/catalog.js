@@ -42,6 +42,12 @@ async function main() {
   assert.deepEqual(body.docs.map((doc) => doc.found), [true, false]);
   assert.equal((await client.exists({ index, id: "none" })).body, false);
   await client.indices.delete({ index });
+
+  // Each of these deletions is refused once, as a possible late copy, and the client sends it again.
+  for (let round = 0; round < 3; round++) {
+    await client.indices.create({ index });
+    assert.equal((await client.indices.delete({ index })).meta.attempts, 1);
+  }
 }
 
 main().catch((error) => {

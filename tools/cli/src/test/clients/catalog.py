@@ -39,3 +39,8 @@ try:
     raise AssertionError("a deleted index was counted")
 except NotFoundError as error:
     assert error.error == "index_not_found_exception"
+
+# Each of these deletions is refused once, as a possible late copy, and the client sends it again.
+for _ in range(3):
+    client.indices.create("python-1")
+    client.indices.delete("python-1")

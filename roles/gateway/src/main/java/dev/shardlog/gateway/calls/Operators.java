@@ -38,6 +38,11 @@ public final class Operators {
         return intake.taking(Order.Effect.ONLY_ADDS, subjects, endpoint);
     }
 
+    /** For an order that deletes the indexes of its path. */
+    public RouteTable.Endpoint deletion(RouteTable.Endpoint endpoint) {
+        return order(OrderSubjects::deletion, new RepeatedDeletions(metadata, this).guarding(endpoint));
+    }
+
     /** The latest that this node has. */
     public ClusterState state() {
         return metadata.state();

@@ -143,8 +143,7 @@ public final class IndexEndpoints {
         routes.add(
                 OPERATE,
                 "DELETE /{index}",
-                operators.order(
-                        OrderSubjects::deletion,
+                operators.deletion(
                         call -> Replies.of(
                                 by.apply(call).delete(call.indexes(), call.flag("ignore_unavailable", false)))),
                 inertAnd("ignore_unavailable"));
