@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A named producer's request always asks, and asks every shard. So it cannot follow one that is there only in part, or take the
  * sequence of another, which would leave the name's next holder a wrong {@link ProducerProgress}. Another client's request has a
- * {@link SequenceCheck}, which waits for no broken shard.
+ * {@link SequenceCheck}, which waits for a broken shard only if that may have the sequence.
  *
  * <p>Each step depends only on the version of the aliases and on entries that are released, so nodes with one version
  * agree. A node that meets a later version starts again.
@@ -136,10 +136,9 @@ final class Delivery {
         if (!mayBeReused() || request.isNamed() || !producer.equals(request.producer())) {
             return deliver(producer, present, Map.of());
         }
-        BitSet others = new BitSet();
-        others.set(0, shards);
-        present.parts().forEach(part -> others.clear(part.shard));
-        return router.sequences.findUses(request, others).thenCompose(uses -> deliver(producer, present, uses));
+        BitSet own = new BitSet();
+        present.parts().forEach(part -> own.set(part.shard));
+        return router.sequences.run(request, own, uses -> deliver(producer, present, uses));
     }
 
     /** Only a client can use a sequence twice. A key's claim covers its whole request already. */

@@ -67,7 +67,7 @@ public final class Router {
         this.loop = loop;
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
-        this.sequences = new SequenceCheck(loop, this::routes, id -> lastEntries(id, 0, 0, UsedNames.NONE));
+        this.sequences = new SequenceCheck(loop, this::routes, this::ask);
         this.resendLines = new ResendLines(loop);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
@@ -210,20 +210,25 @@ public final class Router {
 
     private WriterPoll.Question<LastEntries.Last> lastEntries(
             ProducerId producer, long epoch, long version, UsedNames current) {
-        return (writer, shards) -> detours.call(
+        return (writer, shards) -> ask(
                         writer,
                         new LastEntries(
                                 producer,
                                 shards,
                                 current,
-                                epoch == 0 ? null : new LastEntries.Holder(epoch, routes.epochs())),
-                        loop.timings().writerLookup().multipliedBy(epoch == 0 ? 1 : WriterPoll.ROUNDS_FROM_AFAR))
-                .thenCompose(answer -> answer.aliases() > aliases.version()
-                        ? fetchAliases(writer, UsedNames.NONE).thenApply(fetched -> answer)
-                        : completedFuture(answer))
+                                epoch == 0 ? null : new LastEntries.Holder(epoch, routes.epochs()),
+                                null))
                 .thenApply(answer -> answer.aliases() < version
                         ? Map.of()
                         : answer.shards().stream().collect(toMap(LastEntries.Last::shard, last -> last)));
+    }
+
+    private CompletableFuture<LastEntries.Found> ask(Address writer, LastEntries question) {
+        int rounds = question.holder() == null ? 1 : WriterPoll.ROUNDS_FROM_AFAR;
+        return detours.call(writer, question, loop.timings().writerLookup().multipliedBy(rounds))
+                .thenCompose(answer -> answer.aliases() > aliases.version()
+                        ? fetchAliases(writer, UsedNames.NONE).thenApply(fetched -> answer)
+                        : completedFuture(answer));
     }
 
     /** Any thread may call. */

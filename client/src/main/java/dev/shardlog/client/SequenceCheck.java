@@ -1,23 +1,36 @@
 package dev.shardlog.client;
 
+import dev.shardlog.runtime.Failure;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.LastEntries.Last;
-import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.LastEntries.Notice;
 import dev.shardlog.protocol.Routes;
+import dev.shardlog.protocol.UsedNames;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * Asks the shards that a request does not write to whether its sequence has been used. It lives on the loop.
  *
- * <p>A broken shard must stop no other, so one that does not answer is passed over. It is then <em>away</em>, and later requests
- * hardly wait for it, until it answers again.
+ * <p>The question also gives every writer a {@link Notice}. A broken shard must stop no other, so one that does not answer is passed
+ * over, if some writer's notices are complete and none has the sequence going there. A silent shard is <em>away</em>, and later
+ * requests hardly wait for it, until it answers again.
  */
 final class SequenceCheck {
     private static final Duration WAIT_FOR_AWAY = Duration.ofMillis(20);
@@ -25,63 +38,160 @@ final class SequenceCheck {
     /** A shard that no request has missed for this long may be back. */
     private static final Duration AWAY_FOR = Duration.ofSeconds(1);
 
-    /** The check takes at most this part of the time that a request has left. */
+    /** A shard that can be passed over takes at most this part of the time that a request has left. */
     private static final int SHARE_OF_TIME = 4;
 
     private final Loop loop;
     private final Supplier<Routes> routes;
-    private final Function<ProducerId, WriterPoll.Question<Last>> questions;
+    private final BiFunction<Address, LastEntries, CompletableFuture<LastEntries.Found>> writers;
     private final Map<Integer, Long> missedNs = new HashMap<>();
 
-    SequenceCheck(Loop loop, Supplier<Routes> routes, Function<ProducerId, WriterPoll.Question<Last>> questions) {
+    SequenceCheck(
+            Loop loop,
+            Supplier<Routes> routes,
+            BiFunction<Address, LastEntries, CompletableFuture<LastEntries.Found>> writers) {
         this.loop = loop;
         this.routes = routes;
-        this.questions = questions;
+        this.writers = writers;
     }
 
-    /** By shard, the producer's entries under the request's sequence or a later one. It never fails. */
-    CompletableFuture<Map<Integer, Last>> findUses(Numbered request, BitSet shards) {
-        Map<Integer, Last> uses = new TreeMap<>();
-        BitSet silent = (BitSet) shards.clone();
-        WriterPoll.Question<Last> question = (writer, asked) -> questions
-                .apply(request.producer())
-                .ask(writer, asked)
-                .thenApply(answers -> {
-                    answers.forEach((shard, last) -> {
-                        silent.clear(shard);
-                        missedNs.remove(shard);
-                        // A shard that may have forgotten the producer gives only a bound, which other producers have
-                        // set.
-                        if (!last.forgotten() && last.sequence() >= request.sequence()) {
-                            uses.put(shard, last);
-                        }
-                    });
-                    return answers;
+    /**
+     * It fails retryably, and delivers nothing, while a shard that may have the sequence is away.
+     *
+     * @param own the shards that the request writes to
+     * @param delivery is given, by other shard, the producer's entries under the request's sequence or a later one
+     */
+    CompletableFuture<Done> run(
+            Numbered request, BitSet own, Function<Map<Integer, Last>, CompletableFuture<Done>> delivery) {
+        Round round = new Round(request, own);
+        return round.askAll()
+                .thenCompose(asked -> round.awaitSuspects())
+                .thenCompose(answered -> delivery.apply(new TreeMap<>(round.uses)))
+                .thenApply(done -> {
+                    round.completeNotices();
+                    return done;
                 });
-
-        missedNs.values().removeIf(sinceNs -> loop.hasElapsed(sinceNs, AWAY_FOR));
-        BitSet awaited = (BitSet) shards.clone();
-        missedNs.keySet().forEach(awaited::clear);
-        BitSet away = (BitSet) shards.clone();
-        away.andNot(awaited);
-
-        long deadlineNs = loop.nowNs() + (request.deadlineNs() - loop.nowNs()) / SHARE_OF_TIME;
-        CompletableFuture<Map<Integer, Last>> result = new CompletableFuture<>();
-        loop.after(
-                CompletableFuture.allOf(
-                        poll(awaited, question).run(deadlineNs),
-                        loop.within(
-                                WAIT_FOR_AWAY,
-                                "asking a writer",
-                                poll(away, question).round(deadlineNs))),
-                () -> {
-                    silent.stream().forEach(shard -> missedNs.put(shard, loop.nowNs()));
-                    result.complete(new TreeMap<>(uses));
-                });
-        return result;
     }
 
-    private WriterPoll<Last> poll(BitSet shards, WriterPoll.Question<Last> question) {
-        return new WriterPoll<>(loop, routes, shards, "the sequence", question);
+    /** The check of one request. */
+    private final class Round {
+        final Map<Integer, Last> uses = new TreeMap<>();
+
+        private final Numbered request;
+        private final long[] own;
+        private final BitSet silent = new BitSet();
+
+        /** The shards that some writer has heard may have the sequence. */
+        private final BitSet suspects = new BitSet();
+
+        private final Set<Address> told = new LinkedHashSet<>();
+        private final Set<Address> incomplete = new LinkedHashSet<>();
+        private boolean isVouchedFor;
+
+        Round(Numbered request, BitSet own) {
+            this.request = request;
+            this.own = own.toLongArray();
+            silent.set(0, routes.get().shards());
+            silent.andNot(own);
+        }
+
+        /** It never fails. */
+        CompletableFuture<Done> askAll() {
+            missedNs.values().removeIf(sinceNs -> loop.hasElapsed(sinceNs, AWAY_FOR));
+            BitSet awaited = (BitSet) silent.clone();
+            missedNs.keySet().forEach(awaited::clear);
+            BitSet away = (BitSet) silent.clone();
+            away.andNot(awaited);
+
+            long deadlineNs = loop.nowNs() + (request.deadlineNs() - loop.nowNs()) / SHARE_OF_TIME;
+            CompletableFuture<?> polled = CompletableFuture.allOf(
+                    poll(awaited).run(deadlineNs),
+                    loop.within(WAIT_FOR_AWAY, "asking a writer", poll(away).round(deadlineNs)));
+            routes.get().writers().stream()
+                    .filter(writer -> !told.contains(writer))
+                    .toList()
+                    .forEach(writer -> loop.detach(ask(writer, List.of())));
+
+            CompletableFuture<Done> result = new CompletableFuture<>();
+            loop.after(polled, () -> {
+                silent.stream().forEach(shard -> missedNs.put(shard, loop.nowNs()));
+                result.complete(Done.DONE);
+            });
+            return result;
+        }
+
+        CompletableFuture<Done> awaitSuspects() {
+            long deadlineNs = request.deadlineNs();
+            return loop.retry(
+                    WriterPoll.PAUSE,
+                    () -> deadlineNs - loop.nowNs() > WriterPoll.PAUSE.toNanos(),
+                    () -> needed().isEmpty()
+                            ? Done.now()
+                            : poll(needed()).round(deadlineNs).handle((answers, silence) -> requireNoneNeeded()));
+        }
+
+        /** The shards that cannot be passed over. Once a use has been found, nothing new is logged whatever they have. */
+        private BitSet needed() {
+            BitSet needed = uses.isEmpty() ? (BitSet) silent.clone() : new BitSet();
+            if (isVouchedFor) {
+                needed.and(suspects);
+            }
+            return needed;
+        }
+
+        private Done requireNoneNeeded() {
+            int shard = needed().nextSetBit(0);
+            if (shard >= 0) {
+                throw Failure.retryable("shard " + shard + " does not answer, and may have sequence "
+                        + request.sequence() + " or a later one from this producer");
+            }
+            return Done.DONE;
+        }
+
+        /** Call once the request is logged. By then its own shards have shown too that they have no later sequence. */
+        void completeNotices() {
+            if (uses.isEmpty() && (isVouchedFor || silent.isEmpty())) {
+                incomplete.forEach(writer -> loop.detach(writers.apply(writer, question(List.of(), true))));
+            }
+        }
+
+        private WriterPoll<Last> poll(BitSet shards) {
+            return new WriterPoll<>(loop, routes, shards, "the sequence", this::ask);
+        }
+
+        private CompletableFuture<Map<Integer, Last>> ask(Address writer, List<Integer> shards) {
+            told.add(writer);
+            return writers.apply(writer, question(shards, false)).thenApply(found -> {
+                hear(writer, requireNonNull(found.heard()));
+                found.shards().forEach(this::hear);
+                return found.shards().stream().collect(toMap(Last::shard, last -> last));
+            });
+        }
+
+        private LastEntries question(List<Integer> shards, boolean complete) {
+            return new LastEntries(
+                    request.producer(), shards, UsedNames.NONE, null, new Notice(request.sequence(), own, complete));
+        }
+
+        private void hear(Address writer, Notice heard) {
+            isVouchedFor |= heard.complete();
+            if (!heard.complete()) {
+                incomplete.add(writer);
+            }
+            if (heard.sequence() > request.sequence()) {
+                suspects.or(silent);
+            } else if (heard.sequence() == request.sequence()) {
+                suspects.or(BitSet.valueOf(heard.shards()));
+            }
+        }
+
+        private void hear(Last last) {
+            silent.clear(last.shard());
+            missedNs.remove(last.shard());
+            // A shard that may have forgotten the producer gives only a bound, which other producers have set.
+            if (!last.forgotten() && last.sequence() >= request.sequence()) {
+                uses.put(last.shard(), last);
+            }
+        }
     }
 }

@@ -20,7 +20,7 @@ final class WriterPoll<T> {
     /** For how many rounds a question stays open if the link may be long, or the writer slow. An answer counts after its round too. */
     static final int ROUNDS_FROM_AFAR = 4;
 
-    private static final Duration PAUSE = Duration.ofMillis(10);
+    static final Duration PAUSE = Duration.ofMillis(10);
 
     interface Question<T> {
         /** The answers by shard, for those that this writer can answer for. */

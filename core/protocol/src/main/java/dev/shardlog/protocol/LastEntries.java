@@ -13,16 +13,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param current names that the answer's aliases have to be right for. A writer answers for no shard while it holds one
  * @param holder for a named producer. The answer then fences its earlier holders in the same way, and an earlier holder is refused
+ * @param notice for a client's request that is about to be sent
  */
 @WireName("writer.last-entries")
 public record LastEntries(
         ProducerId producer,
         List<Integer> shards,
         UsedNames current,
-        @Nullable Holder holder) implements Request<LastEntries.Found>, Request.FromClient {
+        @Nullable Holder holder,
+        @Nullable Notice notice) implements Request<LastEntries.Found>, Request.FromClient {
     public LastEntries(ProducerId producer, List<Integer> shards, UsedNames current) {
-        this(producer, shards, current, null);
+        this(producer, shards, current, null, null);
     }
+
+    /**
+     * Which shards a sequence is sent to. Every writer remembers a producer's highest, for the time when one of those shards is away.
+     *
+     * @param shards as {@link java.util.BitSet#toLongArray} gives them
+     * @param complete whether no other shard has this sequence, and none a later one
+     */
+    public record Notice(long sequence, long[] shards, boolean complete) {}
 
     /**
      * @param epoch the named producer's
@@ -32,7 +42,7 @@ public record LastEntries(
 
     @Override
     public void refuseWhatOnlyNodesMay() {
-        if (holder == null) {
+        if (holder == null || notice != null) {
             throw new Failure(Failure.Kind.DENIED, "a client may ask only for a named producer's last entries");
         }
     }
@@ -40,8 +50,14 @@ public record LastEntries(
     /**
      * @param aliases the version that the writer knows
      * @param shards only those that it can write to, and in which that entry is released
+     * @param heard what it remembered before the request's notice; null if that had none
      */
-    public record Found(long aliases, List<Last> shards) {}
+    public record Found(
+            long aliases, List<Last> shards, @Nullable Notice heard) {
+        public Found(long aliases, List<Last> shards) {
+            this(aliases, shards, null);
+        }
+    }
 
     /**
      * @param sequence 0 if there is none

@@ -55,6 +55,7 @@ public final class AliasFence {
     private final DueDrops drops;
     private final IndexCreator creator;
     private final UnarchivedMoves moves;
+    private final SequenceNotices notices;
 
     /** The holds that a gateway has told of and the metadata has not, each name with the version that will. */
     private final Map<String, Long> heldUntil = new HashMap<>();
@@ -77,6 +78,7 @@ public final class AliasFence {
         this.drops = new DueDrops(loop, metadata);
         this.creator = new IndexCreator(loop, metadata);
         this.moves = new UnarchivedMoves(loop, metadata);
+        this.notices = new SequenceNotices(loop, metadata::nowMicros);
     }
 
     /** @param inquired hears of a producer before anyone is told its last entries */
@@ -89,7 +91,9 @@ public final class AliasFence {
         network.serve(HoldNames.class, hold -> completedFuture(hold(hold)));
         network.serve(ReleaseNames.class, release -> completedFuture(release(release)));
         network.serve(LastEntries.class, asked -> {
-            inquired.accept(asked.producer());
+            if (!asked.shards().isEmpty()) {
+                inquired.accept(asked.producer());
+            }
             return completedFuture(find(asked));
         });
     }
@@ -221,6 +225,8 @@ public final class AliasFence {
                 found.add(last);
             }
         }
-        return new LastEntries.Found(aliases.version(), found);
+        LastEntries.Notice notice = asked.notice();
+        return new LastEntries.Found(
+                aliases.version(), found, notice == null ? null : notices.take(asked.producer(), notice));
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.simulator.resends;
 
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.protocol.LastEntries;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,11 +142,70 @@ class ReusedSequenceTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-35", failsWith = "the refusal of other content")
-    void otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway() {
+    void otherContentWaitsWhileEveryShardOfTheFirstUseIsAway() {
         append(first);
 
-        assertConflict(loseTheFirstShard());
+        assertWaitsForTheFirstShard(loseTheFirstShard());
+    }
+
+    @Test
+    void anEarlierSequenceWaitsWhileEveryShardOfTheLaterOneIsAway() {
+        append(2, first);
+
+        assertWaitsForTheFirstShard(loseTheFirstShard());
+    }
+
+    @Test
+    void otherContentWaitsIfNoWriterThatHeardOfTheFirstUseIsLeft() {
+        append(first);
+        rebootWriters();
+
+        assertWaitsForTheFirstShard(loseTheFirstShard());
+    }
+
+    @Test
+    void oneRequestAfterARestartLetsItsProducerPassOverAShardAgain() {
+        append(first);
+        rebootWriters();
+        append(2, first);
+        scene.world.runFor(Duration.ofMillis(100));
+
+        assertThat(append(3, loseTheFirstShard())).hasSize(1);
+    }
+
+    /** The writer that is left sees just what it would if the sequence were free. */
+    @Test
+    @KnownBug(id = "wrong-35", failsWith = "the attempt while the shard is away")
+    void otherContentWaitsIfTheWritersThatAreLeftWereCutOffFromTheFirstUse() {
+        String owner = scene.cluster.state().shard(0).owner();
+        Wires.Rule cut = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof LastEntries
+                        && !message.answer()
+                        && !message.to().equals(owner));
+        append(first);
+        cut.lift();
+
+        assertWaitsForTheFirstShard(loseTheFirstShard());
+    }
+
+    private void rebootWriters() {
+        scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
+        scene.world.runFor(Duration.ofSeconds(5));
+        scene.cluster.awaitGreen();
+    }
+
+    private void assertWaitsForTheFirstShard(Write other) {
+        assertThat(catchThrowable(() ->
+                        scene.world.await(gateway.appendNumbered(producer, 1, List.of(other), Duration.ofSeconds(2)))))
+                .as("the attempt while the shard is away")
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.RETRYABLE));
+
+        requireNonNull(away).start();
+        scene.cluster.awaitGreen();
+        assertConflict(other);
+        assertThat(scene.readLog()).hasSize(1);
     }
 
     /** Without the metadata, no writer takes it over. Returns a write to a shard that is left. */
