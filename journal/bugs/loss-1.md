@@ -79,7 +79,24 @@ Comparing the orders' times of arrival was not built, since a clock would then c
 **Cost,** not measured. An order, other than a consumer's commit, asks every writer and indexer at least once. It waits up to 0.5 s after any of them has stalled, and 1 s for one that is silent and not yet judged down.
 Different orders about one thing, given together, can get 503 if they take over 0.1 s. An order that states a version is refused after some thousands of orders about other things.
 
+## A repeated deletion
+
+A late copy and a deletion that is meant look alike, but only a caller that still waits resends after a 503. So a deletion with no version is refused once, if an equal one came in the last 15 minutes and an index of it has been made since (`RepeatedDeletions`).
+The first may also have found no index. The note is in the metadata, so the resend may go to any node. It has to come within 10 s, and the refusal overtakes copies that arrive along with it.
+
+| Who is refused once | A loop of deleting and creating |
+|---|---|
+| Every client | Tried. The Java client, given one host, throws at the 503, and `curl` does not resend either |
+| **`opensearch-py` and `opensearch-js`, by their `User-Agent`** | Passes: both resend by default. Vendure uses the second. Taken |
+| A request on a connection that has had no answer since the first deletion | Not built. It would fail each `curl`, and miss a proxy with a pool of connections |
+
+**Cost.** Each deletion by those two clients takes one more commit, and a repeated one a second request. A program that has turned their retries off sees the 503.
+
+**Tests.** `RepeatedDeletionsTest`, and the loops of both clients in `StockClientsTest`.
+
 ## What is left
+
+Any other client's late deletion still acts. So does one that comes after 15 minutes, or within 10 s after another late copy was refused, and any other kind of order.
 
 Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from
 a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients

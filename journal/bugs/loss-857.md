@@ -1,6 +1,6 @@
 # loss-857: tokens share an idempotency key that was used in the five minutes before the upgrade to 0.6.0
 
-**Open.** It is what [loss-288](loss-288.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+It is what [loss-288](loss-288.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
 
 **How it shows.** A key that 0.5.0 took is still remembered, and another token sends equal actions under it. They count as a resend, and are not logged.
 
@@ -8,6 +8,10 @@
 
 **No fix can give both tokens the right answer.** Take two histories: 0.5.0 logged the request for token A, or for token B. Its claim hashes only the key and the actions, so both leave the same log. Now B sends the request.
 In the first it must be logged, and in the second it must not. Letting only the first token join would pass the test, and double a write whenever the owner comes second.
-Refusing both as of unknown outcome loses nothing, but fails every ordinary resend across the upgrade. Nothing was built.
 
-**Test.** `TenantsTest.twoTokensDoNotBothJoinAClaimWithoutAScope` is expected to fail.
+**Fix.** So neither is given one. While a shard remembers a claim from 0.6.0 or earlier, a request under that key gets 500 `outcome_unknown_exception`, and nothing is logged.
+The claims of 0.6.0 name no token either, so this covers the upgrade to 0.7.0. It replaces all code that rebuilt earlier claims and entries; see [whose key it is](../idempotency-keys.md).
+
+**Cost.** An ordinary resend across the upgrade gets that 500 and not its first items. A gateway asks each shard once whether it has such claims, and makes two more trips for each keyed request while it has.
+
+**Test.** `TenantsTest.aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires` and `aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey`.

@@ -29,7 +29,26 @@ Such a request met no shard that knew of the first use, and was logged as a new 
 
 **Cost.** One more round trip for each `_append`, with one message to each writer and about 30 bytes for each shard. When a shard goes away, appends to the others wait up to 0.45 s, and then 20 ms each. The Java producer is not affected.
 
-**Open: no fix is possible for the rest.** Every shard of the first use is away. The other shards then see just what they would if the sequence were free, and there they must take the request.
-A third place that remembered sequences could be away as well. `otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway` is expected to fail.
+## While the first use's shards are away
+
+The other shards then saw just what they would if the sequence were free, and logged the request.
+
+**Fix.** The question that `SequenceCheck` puts to the writers also says which shards the sequence goes to, and each writer keeps that in memory (`SequenceNotices`). A silent shard is passed over only if some writer's
+notices of the producer are complete, and none has this sequence going there, or a later one anywhere. Otherwise the request gets 503 until the shard is back, and then its 409.
+A writer's notices are complete for a producer that was issued since it started, or once a request of it has been checked and logged. A notice proves no use, since that request may have got 400, so it never gives a 409 by itself.
+
+| Option | |
+|---|---|
+| **Notices in every writer's memory** | Taken |
+| A claim in the producer's home shard | Exact, and weighed again but not built. Claims take positions, so a consumer that expects the log to hold just its producers' writes would fail. An `_append` would take two trips to the log in turn, which on objects is two PUTs. A broken shard would stop its share of all producers |
+| A claim that takes no position | Backends, witnesses and takeovers all count by positions |
+
+**Cost.** About 30 bytes in each question, one more message to a writer that was asked nothing, and at most 4,096 notices in a writer. The Java producer is not affected.
+If every writer has restarted or forgotten a producer while a shard stays away, that producer waits for the shard. A new one does not.
+
+**Tests.** `ReusedSequenceTest` and `SequenceNoticesTest`.
+
+**Open.** The first use was sent while one writer was cut off, and the second while only that writer answers, with no takeover of the first use's shards. No node takes part in both, so a fix has to refuse one of them, although each alone
+must be taken. `otherContentWaitsIfTheWritersThatAreLeftWereCutOffFromTheFirstUse` is expected to fail.
 
 Two requests that are sent at the same time under one sequence can both be logged too, as a tester saw. The manual requires one request at a time.
