@@ -214,9 +214,12 @@ final class ActionWriter {
     /** The places of the deletes that have no index. */
     private CompletableFuture<BitSet> findAbsent(ClusterState state, List<Item> deletes, Request request) {
         List<Item> doubted = withoutIndex(state, deletes);
+        // A keyed request may wait long for its outcomes, but not for its place in the log.
+        Duration patience =
+                request.key() == null ? timeToAnswer(request) : Duration.ofNanos(deadlineOf(request) - loop.nowNs());
         return doubted.isEmpty()
                 ? completedFuture(new BitSet())
-                : loop.within(timeToAnswer(request), "looking for the index", documents.stateAfterWrites())
+                : loop.within(patience, "looking for the index", documents.stateAfterWrites())
                         .thenApply(latest -> {
                             Set<Item> absent = new HashSet<>(withoutIndex(latest, doubted));
                             return IntStream.range(0, deletes.size())

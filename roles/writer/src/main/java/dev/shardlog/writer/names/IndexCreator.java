@@ -1,5 +1,6 @@
 package dev.shardlog.writer.names;
 
+import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
@@ -61,7 +62,7 @@ final class IndexCreator {
             if (missing.size() < Capacity.MAX_INDEXES
                     && !missing.contains(write.index())
                     && canCreate(write.index())
-                    && Effects.createsIndex(write, Names.presentScope(state, write.index()))) {
+                    && Effects.createsIndex(write, Names.presentScope(state, write.index()), Release.rulesAt(state.format()))) {
                 missing.add(write.index());
             }
         }

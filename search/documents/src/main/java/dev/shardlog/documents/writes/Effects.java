@@ -71,27 +71,27 @@ public final class Effects {
     }
 
     /** Whether a write that reaches this scope makes its index, if that is missing. */
-    public static boolean createsIndex(Write write, String scope) {
-        return createsIndex(write, scope, false);
+    public static boolean createsIndex(Write write, String scope, int rules) {
+        return createsIndex(write, scope, rules, false);
     }
 
-    private static boolean createsIndex(Write write, String scope, boolean validIndex) {
+    private static boolean createsIndex(Write write, String scope, int rules, boolean validIndex) {
         try {
             Conditions conditions = Conditions.of(write);
             return write.op().isForDocument()
                     && Flaws.of(write, validIndex) == null
-                    && !keepsIndexAbsent(write, conditions)
+                    && !keepsIndexAbsent(write, conditions, rules)
                     && !Conditions.isForAnotherThan(write, scope);
         } catch (Failure rejectedInItsTurn) {
             return false;
         }
     }
 
-    static boolean keepsIndexAbsent(Write write, @Nullable Conditions conditions) {
+    static boolean keepsIndexAbsent(Write write, @Nullable Conditions conditions, int rules) {
         return write.op() == Op.DELETE
-                && conditions != null
-                && conditions.has(Conditions.KEEP_ABSENT)
-                && !conditions.has(Conditions.OR_CREATE);
+                && (conditions == null
+                        ? rules >= LogRecord.IDLE_DELETE_RULES
+                        : conditions.has(Conditions.KEEP_ABSENT) && !conditions.has(Conditions.OR_CREATE));
     }
 
     private @Nullable Mapping mappingOf(String scope) {
@@ -415,7 +415,7 @@ public final class Effects {
             if (turn.sharesDeletions()) {
                 notes.rememberDeletion(mapping.index(), record.write().id(), version, record.runningMicros());
             }
-            if (!exists && turn.keepsIndexAbsent()) {
+            if (!exists && turn.conditions() != null && turn.keepsIndexAbsent()) {
                 return Outcome.absentFrom(Names.generationOf(mapping.index()), version);
             }
             return turn.outcome(
@@ -444,7 +444,7 @@ public final class Effects {
                     break;
                 }
                 String scope = notes.scopeOf(write.index());
-                if (scope == null || !createsIndex(write, scope, true)) {
+                if (scope == null || !createsIndex(write, scope, record.rules(), true)) {
                     continue;
                 }
                 Mapping mapping = mappings.find(state, scope);

@@ -20,7 +20,7 @@ record Turn(LogRecord record, @Nullable Conditions conditions) {
     }
 
     boolean keepsIndexAbsent() {
-        return Effects.keepsIndexAbsent(write(), conditions);
+        return Effects.keepsIndexAbsent(write(), conditions, record.rules());
     }
 
     /** Whether it leaves the version of its deletion, and goes on from that of an earlier one. */

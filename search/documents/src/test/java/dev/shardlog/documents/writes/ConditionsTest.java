@@ -45,6 +45,14 @@ class ConditionsTest {
     }
 
     @Test
+    void aPlainDeleteCreatesItsIndexOnlyUnderEarlierRules() {
+        Write delete = Write.delete("shop", "1");
+
+        assertThat(Effects.createsIndex(delete, "shop", LogRecord.FIFTH_RULES)).isTrue();
+        assertThat(Effects.createsIndex(delete, "shop", LogRecord.IDLE_DELETE_RULES)).isFalse();
+    }
+
+    @Test
     void aMergedDeletionIsRememberedButRemovesNothing() throws IOException {
         shard.apply(Conditions.carrying(DELETE, Check.MERGED, 100));
         assertThat(shard.apply(external(100)).kind()).isEqualTo(Outcome.Kind.CONFLICT);
@@ -86,15 +94,15 @@ class ConditionsTest {
     void aWriteForAnotherScopeCreatesNoIndex() throws IOException {
         Write late = put(new Conditions(Check.NONE, 0, 0, 0).onlyIn("shop#1"));
 
-        assertThat(Effects.createsIndex(late, "shop")).isFalse();
-        assertThat(Effects.createsIndex(late, "shop#1")).isTrue();
+        assertThat(Effects.createsIndex(late, "shop", LogRecord.LATEST_RULES)).isFalse();
+        assertThat(Effects.createsIndex(late, "shop#1", LogRecord.LATEST_RULES)).isTrue();
         assertThat(shard.apply(late).kind()).isEqualTo(Outcome.Kind.NO_INDEX);
         assertThat(shard.commits).isZero();
     }
 
     @Test
     void aScopeAloneLeavesAWritePlain() throws IOException {
-        assertThat(Effects.createsIndex(Conditions.confine(PUT, Conditions.anyIndexBut("shop")), "shop#2"))
+        assertThat(Effects.createsIndex(Conditions.confine(PUT, Conditions.anyIndexBut("shop")), "shop#2", LogRecord.LATEST_RULES))
                 .isFalse();
         assertThat(shard.apply(Conditions.confine(PUT, "shop#1")).kind()).isEqualTo(Outcome.Kind.NO_INDEX);
         assertThat(shard.apply(Conditions.confine(PUT, "shop"))).isEqualTo(Outcome.ACCEPTED);

@@ -121,7 +121,7 @@ class IndexCreationTest {
     @Test
     void anIndexIsNotDeniedWhileAWriteThatFoundNoRoomMayStillCreateIt() {
         world.await(producer.append(IntStream.range(0, Capacity.MAX_INDEXES)
-                .mapToObj(n -> Write.delete("index-" + n, "a"))
+                .mapToObj(n -> Write.upsert("index-" + n, "a", "{}"))
                 .toList()));
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         world.await(write("sale"));
