@@ -1,6 +1,5 @@
 package dev.shardlog.client;
 
-import dev.shardlog.runtime.Failure;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -11,6 +10,7 @@ import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;

@@ -143,9 +143,8 @@ public final class IndexEndpoints {
         routes.add(
                 OPERATE,
                 "DELETE /{index}",
-                operators.deletion(
-                        call -> Replies.of(
-                                by.apply(call).delete(call.indexes(), call.flag("ignore_unavailable", false)))),
+                operators.deletion(call ->
+                        Replies.of(by.apply(call).delete(call.indexes(), call.flag("ignore_unavailable", false)))),
                 inertAnd("ignore_unavailable"));
         routes.addWithBody(
                 WRITE,

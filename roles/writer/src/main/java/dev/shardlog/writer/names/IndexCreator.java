@@ -1,9 +1,9 @@
 package dev.shardlog.writer.names;
 
-import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
@@ -62,7 +62,8 @@ final class IndexCreator {
             if (missing.size() < Capacity.MAX_INDEXES
                     && !missing.contains(write.index())
                     && canCreate(write.index())
-                    && Effects.createsIndex(write, Names.presentScope(state, write.index()), Release.rulesAt(state.format()))) {
+                    && Effects.createsIndex(
+                            write, Names.presentScope(state, write.index()), Release.rulesAt(state.format()))) {
                 missing.add(write.index());
             }
         }

@@ -49,7 +49,8 @@ class ConditionsTest {
         Write delete = Write.delete("shop", "1");
 
         assertThat(Effects.createsIndex(delete, "shop", LogRecord.FIFTH_RULES)).isTrue();
-        assertThat(Effects.createsIndex(delete, "shop", LogRecord.IDLE_DELETE_RULES)).isFalse();
+        assertThat(Effects.createsIndex(delete, "shop", LogRecord.IDLE_DELETE_RULES))
+                .isFalse();
     }
 
     @Test
@@ -102,7 +103,8 @@ class ConditionsTest {
 
     @Test
     void aScopeAloneLeavesAWritePlain() throws IOException {
-        assertThat(Effects.createsIndex(Conditions.confine(PUT, Conditions.anyIndexBut("shop")), "shop#2", LogRecord.LATEST_RULES))
+        assertThat(Effects.createsIndex(
+                        Conditions.confine(PUT, Conditions.anyIndexBut("shop")), "shop#2", LogRecord.LATEST_RULES))
                 .isFalse();
         assertThat(shard.apply(Conditions.confine(PUT, "shop#1")).kind()).isEqualTo(Outcome.Kind.NO_INDEX);
         assertThat(shard.apply(Conditions.confine(PUT, "shop"))).isEqualTo(Outcome.ACCEPTED);

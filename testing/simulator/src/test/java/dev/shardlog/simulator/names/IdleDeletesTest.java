@@ -31,10 +31,13 @@ class IdleDeletesTest {
 
     @Test
     void itStillDeletesWhatItsOwnRequestHasJustMade() {
-        append("fresh", "{'op':'delete','id':'2'},{'op':'upsert','id':'1','doc':{}},{'op':'upsert','id':'2','doc':{}},{'op':'delete','id':'1'}");
+        append(
+                "fresh",
+                "{'op':'delete','id':'2'},{'op':'upsert','id':'1','doc':{}},{'op':'upsert','id':'2','doc':{}},{'op':'delete','id':'1'}");
 
         http.await("POST /fresh/_refresh", "");
-        assertThat(http.await("GET /fresh/_search", "").findValuesAsString("_id")).containsExactly("2");
+        assertThat(http.await("GET /fresh/_search", "").findValuesAsString("_id"))
+                .containsExactly("2");
     }
 
     private void append(String index, String writes) {

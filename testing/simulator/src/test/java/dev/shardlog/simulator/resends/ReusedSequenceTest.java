@@ -1,7 +1,5 @@
 package dev.shardlog.simulator.resends;
 
-import dev.shardlog.testkit.Wires;
-import dev.shardlog.protocol.LastEntries;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,12 +11,14 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.simulator.names.AliasScene;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.nio.ByteBuffer;
 import java.time.Duration;
