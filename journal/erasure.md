@@ -19,5 +19,15 @@ A leader erases, and its followers take the result as they take any merge's.
 | Index | The merge, 1.25 P. The snapshot, P. The next base, R/8. Its retention, R | 1.69 R |
 | Log | The roll, R/2. The next base, R/8. The retention, 1.03 R. A broker's file, R/4 | 1.91 R |
 
+**On real processes,** once each: words were planted in texts, keywords and an index, and sought in every file of an idle cluster. Each was first found there, so no compression hid it.
+
+| Build and retention | After the deletions |
+|---|---|
+| Before, 10 s, on brokers | All were still on the indexers and in the bucket when the run ended, after 342 s |
+| After, 10 s, on brokers | Gone by 93 s |
+| After, 2 minutes with bases, on objects | Gone from the indexers by 45 s, and from the bucket by 249 s |
+
+A deleted id stayed in its note, and the nodes' logs quoted a rejected value.
+
 **Cost,** by count. If every segment changes all the time, bases hold about five whole copies of an index, each with its twin. A segment that was built with the partition's shared dictionary is written once more even if nothing is deleted.
 After the upgrade that holds for all of them, one at a time. Not measured under load.

@@ -195,14 +195,14 @@ public final class Notes {
 
     public void rememberOutcome(LogRecord record, Outcome outcome) throws IOException {
         putUntil(
-                "outcome/" + shard + "/" + record.position(),
+                OutcomeNotes.idOf(shard, record.position()),
                 0,
                 record.runningMicros() + OUTCOME_MICROS,
                 Outcome.encode(List.of(outcome)));
     }
 
     public Outcome outcomeAt(long position) throws IOException {
-        byte[] note = read("outcome/" + shard + "/" + position);
+        byte[] note = read(OutcomeNotes.idOf(shard, position));
         return note == null ? Outcome.FORGOTTEN : Outcome.decode(note).getFirst();
     }
 
