@@ -158,7 +158,8 @@ final class BucketMarks {
                     .map(Bucket.Item::key)
                     .filter(key -> key.startsWith(recorded.folder()) && key.compareTo(recorded.key()) <= 0)
                     .toList();
-            return store.delete(listed.subList(0, Math.clamp(listed.size() - KEPT, 0, MOST_DELETED)));
+            int old = Math.min(listed.size() - KEPT, MOST_DELETED);
+            return old > 0 ? store.delete(listed.subList(0, old)) : Done.now();
         });
     }
 
