@@ -43,4 +43,4 @@ If the source does no better, the plan waits, and health says so. These constant
 Shards leave a bad target exactly as before. The rollback comes later: about 3 s after a target dies, and about 5 s into a brownout, where a bucket's fault took 1 to 2 s.
 Where fallback is excluded, writes wait for that too. A stall and a death cannot be told apart sooner.
 
-On full cores a target that is merely slow holds the plan, and is not rolled back. A write costs nothing more.
+On full cores a target that is merely slow mostly holds the plan, but [a cold one can still be rolled back](bugs/hang-860.md). A write costs nothing more.

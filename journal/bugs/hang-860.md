@@ -1,6 +1,6 @@
 # hang-860: one stall made the guard roll back a sound switch
 
-**Fixed. Found by** the fixer of [hang-203](hang-203.md), a model, on five crowded cores. It later failed `StockClientsTest` at a load near 150, and another model found the trigger.
+**Fixed, with a rest. Found by** the fixer of [hang-203](hang-203.md), a model, on five crowded cores. It later failed `StockClientsTest` at a load near 150, and another model found the trigger.
 
 **How it showed.** A plain `switch` was rolled back with "197 of 197 writes to objects were refused in a second", though every client got 200. One stall of 2 s was enough.
 
@@ -13,3 +13,5 @@
 **Cost.** A bad target is rolled back up to 4 s later. Its shards leave it as soon as before.
 
 **Tests.** `GuardTest.oneStallRollsNothingBack`, and `PacerTest`.
+
+**What remains.** On real processes beside five CPU hogs a core, 3 of 22 switches were still rolled back, for probes that were slow or unanswered. Each was among the first two of a cold cluster, and no client failed. The likely cause is a cold path that looks dead. No fix was tried, and no test in the repository shows it.
