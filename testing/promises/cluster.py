@@ -71,7 +71,7 @@ class Cluster:
         self.launcher = str(Path(launcher).resolve())
         self.network, self.nodes, self.retired = Network(), {}, []
         self.retiring = threading.Lock()
-        history.add("cluster", shards=shards, retention=retention, latency=latency, tls=tls)
+        history.add("cluster", shards=shards, retention=retention, latency=latency, tls=tls, rules=6)
         hosts = [
             (role, f"z{n % (indexer_zones if role == 'indexer' else 3) + 1}")
             for role, count in (SHAPE | (shape or {})).items()

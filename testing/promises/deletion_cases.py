@@ -13,7 +13,8 @@ CASES = {
     "a stall of 2 s": (61, (10, 12), None, False, {"forgotten"}),
     "an outage that may have kept it": (79, (10, 30), None, False, {"remembered", "forgotten"}),
     "an outage that was too short": (81, (10, 30), None, False, {"forgotten"}),
-    "a takeover that kept it": (79, (10, 30), 30, False, {"remembered"}),
+    "a takeover that may have kept it": (79, (10, 30), 30, False, {"remembered", "forgotten"}),
+    "a fresh deletion after a takeover": (59, (10, 30), 30, False, {"remembered"}),
     "a takeover that was too short": (81, (10, 30), 30, False, {"forgotten"}),
 }
 

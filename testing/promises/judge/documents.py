@@ -27,7 +27,8 @@ def takeovers(run):
 
 
 def in_running_time(records, taken_over):
-    """Adds `running` to one shard's records. The time from a record to the next takeover ages no deletion."""
+    """Adds `running` to one shard's records. It is the least: of the time from a record to the next takeover, only
+    its owner knows how much was idle."""
     skipped, last = 0, inf
     for position, record in records.items():
         skip = max((at - last for at in taken_over if last < at <= record["timestamp"]), default=0)
@@ -35,8 +36,18 @@ def in_running_time(records, taken_over):
         yield position, record | {"running": last - skipped}, skip
 
 
+def upgrade_timestamp(run):
+    """One that lies in the full stop between the previous release and this one."""
+    if any("rules" not in event for event in run.events["cluster"]):
+        return inf  # All of it was recorded with 0.6.0 or earlier.
+    if not any(event.get("previous") for event in run.events["node"]):
+        return -inf
+    began = max(run.record_at(place)["timestamp"] - t * 1e6 for place, t in run.seen.items())
+    return began + run.upgraded_at * 1e6
+
+
 def replay(run):
-    states, deletions, taken_over = {}, {}, takeovers(run)
+    states, deletions, taken_over, upgraded = {}, {}, takeovers(run), upgrade_timestamp(run)
     for shard, records in run.log.items():
         for position, record, skip in in_running_time(records, taken_over[shard]):
             run.skipped[shard, position] = skip
@@ -47,18 +58,24 @@ def replay(run):
             if not sent.verb and is_rejected(record, old):
                 run.rejected.add((shard, position))
                 continue
-            states[key] = apply_action(run, sent, record, old, deletions) if sent.verb else apply_append(record, old)
+            if sent.verb:
+                states[key] = apply_action(run, sent, record, old, deletions)
+            else:  # Up to 0.6.0, an append neither left nor heeded a deletion's version.
+                states[key] = apply_append(run, sent, record, old, deletions if record["timestamp"] > upgraded else {})
             if states[key] != old:
                 run.timelines[key].append(((shard, position), states[key]))
 
 
-def apply_append(record, old):
+def apply_append(run, sent, record, old, deletions):
+    before = version_before(run, sent, record, old, deletions)
     if record["op"] == "delete":
+        if before >= 0:
+            deletions[record["index"], record["id"]] = before + 1, record, sent
         return None
     doc = record["doc"]
     if record["op"] == "add":
         doc = {name: old[2].get(name, 0) + value for name, value in doc.items()}
-    return [old[0] + 1 if old else 1, record["position"], doc if record["op"] == "upsert" else old[2] | doc]
+    return [max(before, 0) + 1, record["position"], doc if record["op"] == "upsert" else old[2] | doc]
 
 
 def may_outlast_outages(run, record, deleter, deleted_at):
@@ -76,18 +93,36 @@ def may_outlast_outages(run, record, deleter, deleted_at):
     return record["running"] - deleted_at < (DELETION_MEMORY + stalled) * 1e6
 
 
-def shows_memory(sent, deleted):
-    """Whether the answer to a write of an absent document is that of a shard which remembers its deletion."""
-    return sent.answer["status"] == 409 if "version" in sent.options else sent.answer.get("_version") == deleted + 1
+def shows_memory(run, sent, record, deleted):
+    """Whether a write of an absent document went on from its deletion, by its answer or else by the next get."""
+    if sent.verb and sent.answer:
+        return sent.answer["status"] == 409 if "version" in sent.options else sent.answer.get("_version") == deleted + 1
+    states = (get["state"] for get in run.events["get"] if get["id"] == record["id"] and is_of(get, record["index"]))
+    later = [state for state in states if state and state[1] >= record["position"]]
+    return bool(later) and min(later, key=lambda state: state[1])[0] > deleted
+
+
+def is_of(get, index):
+    return get["status"] == 200 and (get["real_index"] if get["index"] == "alias" else get["index"]) == index
+
+
+def version_before(run, sent, record, old, deletions):
+    """That of the document, or of its deletion while that is remembered, or else -1."""
+    if old:
+        return old[0]
+    deleted, deletion, deleter = deletions.get((record["index"], record["id"]), (-1, None, None))
+    if not deleter or record["timestamp"] - deletion["timestamp"] < DELETION_MEMORY * 1e6:
+        return deleted
+    may_remember = record["running"] - deletion["running"] < DELETION_MEMORY * 1e6 or may_outlast_outages(
+        run, record, deleter, deletion["running"]
+    )
+    return deleted if may_remember and shows_memory(run, sent, record, deleted) else -1
 
 
 def apply_action(run, sent, record, old, deletions):
     key, options = (record["index"], record["id"]), sent.options
-    deleted, deleted_at, deleter = deletions.get(key, (-1, -inf, None))
-    remembered = record["running"] - deleted_at < DELETION_MEMORY * 1e6
-    if deleter and not old and not remembered and sent.answer:
-        remembered = may_outlast_outages(run, record, deleter, deleted_at) and shows_memory(sent, deleted)
-    before = old[0] if old else deleted if remembered else -1
+    deleted, _, deleter = deletions.get(key, (-1, None, None))
+    before = version_before(run, sent, record, old, deletions)
     version, new = options.get("version", max(before, 0) + 1), old
     if sent.verb == "update" and not old:
         expected = {"status": 404, "error": "document_missing_exception"}
@@ -102,7 +137,7 @@ def apply_action(run, sent, record, old, deletions):
     else:
         if sent.verb == "delete":
             new, status, result = None, 200 if old else 404, "deleted" if old else "not_found"
-            deletions[key] = version, record["running"], sent
+            deletions[key] = version, record, sent
         else:
             new = [version, record["position"], old[2] | sent.doc if sent.verb == "update" else sent.doc]
             status, result = (200, "updated") if old else (201, "created")
@@ -114,7 +149,7 @@ def apply_action(run, sent, record, old, deletions):
         expected = {"status": status, "result": result, "_version": version, "_seq_no": record["position"]}
     if sent.answer:
         run.counts["compare-and-sets"] += "if_seq_no" in options
-        run.counts["forgotten deletions"] += expected["status"] == 201 and deleted >= 0 and not remembered
+        run.counts["forgotten deletions"] += expected["status"] == 201 and deleted >= 0 and before < 0
         run.counts["conflicts"] += expected["status"] == 409
         run.require(
             expected.items() <= sent.answer.items(), "true answers", lambda: f"{sent}: {sent.answer}, not {expected}"
