@@ -88,6 +88,23 @@ class SoundDiskTest {
         assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).isNotEmpty();
     }
 
+    /** Its earlier run was the disk's first, so the disk was not emptied after that run. */
+    @Test
+    void aNewDiskWhoseListsAreBothDamagedStillKnowsItsRuns() throws IOException {
+        writtenAndKilled(0);
+        SimDisk disk = scene.brokers.emptyDisk();
+        scene.brokers.restart("A", disk);
+        scene.runMillis(2500);
+        long firstRun = scene.holding("A", SEGMENT).incarnation();
+        scene.brokers.node("A").kill();
+        for (String list : LISTS) {
+            disk.replace(list, new byte[1]);
+        }
+        scene.brokers.restart("A", disk);
+
+        assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).hasSize(2).contains(firstRun);
+    }
+
     private TestAppender writtenAndKilled(int idleMillis) {
         TestAppender writer = scene.written(SEGMENT, 10, 500);
         scene.runMillis(idleMillis);

@@ -289,9 +289,16 @@ public final class ReceiptFiles {
                 }
             }
         }
-        return new Folder(
-                found.isEmpty() && !lists.isEmpty() && !beganEmpty ? List.of(Contents.NOTHING) : found,
-                beganEmpty || names.contains(EmptyMark.EMPTIED.file));
+        boolean wasEmptied = names.contains(EmptyMark.EMPTIED.file);
+        if (found.isEmpty() && !lists.isEmpty()) {
+            List<Long> runs = EmptyMark.runsAmong(names);
+            if (!beganEmpty) {
+                found.add(Contents.NOTHING);
+            } else if (!wasEmptied && !runs.isEmpty()) {
+                found.add(new Contents(runs, List.of()));
+            }
+        }
+        return new Folder(found, beganEmpty || wasEmptied);
     }
 
     /** Returns null unless the file is a sound list. */
@@ -313,6 +320,8 @@ public final class ReceiptFiles {
     /** Each is replaced whole: a file that a crash left empty would say that the disk has lost nothing. */
     private Done create(Contents contents) throws IOException {
         if (!contents.runsSinceEmpty().isEmpty()) {
+            EmptyMark.clearRunsBut(disk, contents.runsSinceEmpty());
+            EmptyMark.noteRun(disk, contents.runsSinceEmpty().getFirst());
             EmptyMark.BEGAN_EMPTY.set(disk);
         }
         for (String name : NAMES) {
@@ -338,6 +347,7 @@ public final class ReceiptFiles {
     private Done unmarkAfter(Contents listed) throws IOException {
         if (listed.runsSinceEmpty().isEmpty()) {
             EmptyMark.BEGAN_EMPTY.clear(disk);
+            EmptyMark.clearRunsBut(disk, List.of());
         }
         return Done.DONE;
     }
