@@ -87,7 +87,8 @@ Searches with `max_staleness=0` got 503 meanwhile, and again for a moment 3 s af
 **Cost.** A search that must be refused for a shard with no writer gets its 503 up to 2 s later. A writer that misses one service gets none of that service's shards for balance.
 
 **What is left.** At 50 times the usual costs, eight seeds of a cut zone give 0.9 to 1.7 s, but for seed 6, which gives 2.1 s (`aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds`).
-There the service that seals also gets most of the lost zone's shards, and its loop is full. It still needs 32 GETs to show that no later object exists, and about 40 to load and read the rest.
+Later changes moved the events, and seed 6 passed with nothing fixed: of 48 seeds, five gave 2.05 to 2.15 s. So the test now runs 64.
+In seed 6 the service that seals also gets most of the lost zone's shards, and its loop is full. It still needs 32 GETs to show that no later object exists, and about 40 to load and read the rest.
 Preferring the right heir alone did not mend the cut link, since a writer's report of whom it misses can arrive after the handover.
 
 **Not reproduced.** Ordinary searches that fail for 15 to 30 s around a zone's loss. In about 70 cuts, pauses and kills none failed, but on a node in its first second after a restart.

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the model in {@code testing/model}, and that it can fail. It needs {@code spin} and {@code gcc}. */
 @Tag("outside")
+@Tag("longest")
+@Execution(ExecutionMode.CONCURRENT)
 class ModelTest {
     private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
     private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");

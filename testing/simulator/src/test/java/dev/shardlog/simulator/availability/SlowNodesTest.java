@@ -81,10 +81,13 @@ class SlowNodesTest {
         inThreeZones().forEach(SlowNodesTest::assertWritesGoOnInACut);
     }
 
+    /** About one seed in ten has such an heir, and any new message changes which. */
     @Test
     @KnownBug(id = "hang-13", failsWith = "the longest wait in the cut")
     void aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds() {
-        assertWritesGoOnInACut(inThreeZones(6));
+        for (int seed = 1; seed <= 64; seed++) {
+            assertWritesGoOnInACut(inThreeZones(seed));
+        }
     }
 
     private static void assertWritesGoOnInACut(Scene scene) {
