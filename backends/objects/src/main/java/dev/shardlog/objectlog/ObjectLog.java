@@ -144,10 +144,11 @@ public final class ObjectLog {
         packer = new SparePacker(context, log, period);
     }
 
-    /** A service that cannot use the bucket misses objects too, which says nothing of the bucket. */
+    /** A service that cannot use the bucket misses objects too, and cannot read its rules, which says nothing of the bucket. */
     private Fitness.Opinion opinionOf(Bucket bucket) {
-        Optional<String> harm =
-                bucket.expiryProblem().or(() -> bucket.fault().isEmpty() ? losses.summary() : Optional.empty());
+        Optional<String> harm = bucket.expiryProblem()
+                .filter(problem -> bucket.expiry().isPresent())
+                .or(() -> bucket.fault().isEmpty() ? losses.summary() : Optional.empty());
         return new Fitness.Opinion(bucket.fault().orElse(null), harm.orElse(null));
     }
 

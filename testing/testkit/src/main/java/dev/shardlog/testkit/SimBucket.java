@@ -91,6 +91,7 @@ public final class SimBucket {
     private int putsOnLink;
     private Speed speed = Speed.LOCAL;
     private @Nullable String lifecycleRule;
+    private final Set<String> blind = new HashSet<>();
     private double errors;
     private double chaos;
     private int pageSize = 1000;
@@ -159,6 +160,11 @@ public final class SimBucket {
     /** Sets the chance that a reply is lost, and equally that a request fails at once but acts up to 17 s later. */
     public void setChaos(double chance) {
         chaos = chance;
+    }
+
+    /** Denies a node the sight of the store's lifecycle rules. */
+    public void hideRulesFrom(String node) {
+        blind.add(node);
     }
 
     /** Gives the store a lifecycle rule that it names, or for null removes that. Nothing is deleted. */
@@ -323,6 +329,11 @@ public final class SimBucket {
         @Override
         public Optional<String> expiry() {
             return Optional.ofNullable(lifecycleRule);
+        }
+
+        @Override
+        public Optional<String> unreadRules() {
+            return Optional.of("the store answered 403").filter(words -> blind.contains(node.name()));
         }
 
         @Override

@@ -219,6 +219,24 @@ final class BrokerRetentionTest {
     }
 
     @Test
+    void aServiceThatCannotReadTheRulesTakesNoWriteAndStopsNoOther() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 0, Duration.ofHours(1)), OBJECTS);
+        String blind = scene.open(0).placement().holders().getFirst().name();
+        scene.cluster.bucket().hideRulesFrom(blind);
+        scene.call(0).await();
+        assertThat(scene.open(0).placement().holders())
+                .noneMatch(holder -> holder.name().equals(blind));
+        assertThat(scene.cluster.condition(blind).toString()).contains("its lifecycle rules are unknown");
+
+        scene.switchTo(BROKERS);
+        scene.call(0).await();
+        SegmentId written = scene.open(0).id();
+        commit(scene, Configure.retainingOnBrokers(1));
+        scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
+        scene.until("the move", () -> scene.shard(0).chain().isArchived(written));
+    }
+
+    @Test
     void nothingLeavesTheBrokersForABucketThatFailsItsTrial() {
         Scene scene = withAnEndedSegment();
         SimBucket.Rule flaw = scene.cluster.bucket().refuse(call -> call.verb() == Verb.DELETE);
