@@ -81,10 +81,13 @@ final class Highlighter implements Detail {
                 String text = textOf(
                         each.field(), requireNonNull(values.get(each.field().sourcePaths())));
                 for (Passage passage : text.isEmpty() ? List.<Passage>of() : passagesOf(each, text)) {
+                    String marked = mark(text, passage, each.field().marking());
+                    if (!marked.isEmpty()) {
                     into.get(i)
                             .withObjectProperty("highlight")
                             .withArrayProperty(each.field().path())
-                            .add(mark(text, passage, each.field().marking()));
+                            .add(marked);
+                    }
                 }
                 if (each.finder() != null) {
                     each.finder().release();

@@ -37,6 +37,9 @@ public final class AggregationMerger {
     private final BitSet doubtedParts = new BitSet();
     private boolean doubtedWithin;
 
+    /** How many documents of the buckets around the one being written may lie in parts that have left those out. */
+    private long unseen;
+
     public AggregationMerger(boolean typedKeys, HitWriter hits, SearchMemory.Reservation memory) {
         this.hits = hits;
         this.memory = memory;
@@ -127,6 +130,17 @@ public final class AggregationMerger {
         }
         memory.add(OBJECT_BYTES);
         write(bucket.put("doc_count", sum.documents), children, sum.children);
+    }
+
+    /** The same for a bucket that may lack so many more documents than those around it do. */
+    void fill(ObjectNode bucket, List<Aggregation> children, MergedBucket sum, long lacking) {
+        unseen += lacking;
+        fill(bucket, children, sum);
+        unseen -= lacking;
+    }
+
+    long unseen() {
+        return unseen;
     }
 
     static List<Partial> at(int aggregation, List<List<Partial>> parts) {

@@ -171,7 +171,7 @@ public record TermsAggregation(
         }
         long all = Buckets.among(parts).mapToLong(Buckets::otherDocuments).sum()
                 + sums.values().stream().mapToLong(sum -> sum.documents).sum();
-        json.put("doc_count_error_upper_bound", settled ? 0 : error);
+        json.put("doc_count_error_upper_bound", (settled ? 0 : error) + merger.unseen());
         json.put(
                 "sum_other_doc_count",
                 all - shown.stream().mapToLong(Bucket::documents).sum());
@@ -180,7 +180,8 @@ public record TermsAggregation(
             merger.countText(bucket.key().term());
             ObjectNode element = list.addObject().set("key", column.render(bucket.key()));
             column.putReadable(element, "key", bucket.key().number());
-            merger.fill(element, children, requireNonNull(sums.get(bucket.key())));
+            MergedBucket sum = requireNonNull(sums.get(bucket.key()));
+            merger.fill(element, children, sum, settled ? 0 : error - sum.knownError);
         }
     }
 

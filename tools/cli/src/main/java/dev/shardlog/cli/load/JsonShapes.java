@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import tools.jackson.databind.node.ObjectNode;
 import java.io.Reader;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 final class JsonShapes {
     private static final Set<String> ACTIONS = Set.of("index", "create", "update", "delete");
     private static final Set<String> ACTION_FIELDS = Set.of("_id", "_index", "_type", "routing", "_routing");
+    private static final Set<String> ORIGIN_FIELDS = Set.of("_index", "_type");
     private static final String SOURCE = "_source";
 
     /** What a hit may have beside the names that start with an underscore. */
@@ -49,12 +51,14 @@ final class JsonShapes {
 
     /** An action whose document comes next. */
     private record Action(
-            long line, @Nullable String id, @Nullable String problem) {}
+            long line, boolean creates, @Nullable String id, @Nullable String routing, @Nullable String problem) {}
 
     private final DocumentFile file;
     private final Shape shape;
     private final RowBuilder documents;
-    private @Nullable String firstIndex;
+    /** The {@code _index} and the {@code _type} of the first rows that had them. */
+    private final Map<String, String> origin = new HashMap<>();
+
     private @Nullable Action action;
     private @Nullable JsonNode actionJustRead;
     private boolean isStrayAction;
@@ -125,17 +129,38 @@ final class JsonShapes {
                 documents.spoil("it is not a JSON object");
                 parser.skipChildren();
             } else if (shape == Shape.BULK && action == null) {
-                actionJustRead = parser.readValueAsTree();
+                actionJustRead = spelled(parser);
             } else if (shape == Shape.HITS) {
                 copyHit(parser, out);
             } else {
-                if (action != null && action.problem() != null) {
-                    documents.spoil(action.problem());
-                } else if (action != null && action.id() != null) {
-                    offerId(action.id());
-                }
+                Optional.ofNullable(action).ifPresent(this::heed);
                 copyDocument(parser, out);
             }
+        }
+    }
+
+    /** As in {@code _bulk}, a number keeps its spelling, so the ids 1.1 and 1.10 differ. */
+    private static JsonNode spelled(JsonParser parser) {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            return parser.currentToken().isNumeric()
+                    ? JsonRows.JSON.stringNode(parser.getString())
+                    : parser.readValueAsTree();
+        }
+        ObjectNode object = JsonRows.JSON.createObjectNode();
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String name = parser.currentName();
+            parser.nextToken();
+            object.set(name, spelled(parser));
+        }
+        return object;
+    }
+
+    private void heed(Action heeded) {
+        Optional.ofNullable(heeded.problem()).ifPresent(documents::spoil);
+        Optional.ofNullable(heeded.id()).ifPresent(this::offerId);
+        documents.route(heeded.routing());
+        if (heeded.creates()) {
+            documents.onlyCreate();
         }
     }
 
@@ -178,27 +203,40 @@ final class JsonShapes {
             documents.reject(line, "the file is in the format of _bulk, and this is no action");
             return;
         }
-        String problem = target.has("_index") ? otherIndex(target.get("_index").asString("")) : null;
-        for (String name : target.propertyNames()) {
-            if (!ACTION_FIELDS.contains(name) || !target.get(name).isValueNode()) {
-                problem = "load does not take its action's '" + name + "'";
+        String problem = null;
+        for (Map.Entry<String, JsonNode> option : target.properties()) {
+            String name = option.getKey();
+            if (option.getValue().isNull()) {
+                continue;
             }
+            String own = !ACTION_FIELDS.contains(name) || !option.getValue().isValueNode()
+                    ? "load does not take its action's '" + name + "'"
+                    : ORIGIN_FIELDS.contains(name) ? otherOrigin(name, option.getValue().asString()) : null;
+            problem = own == null ? problem : own;
         }
-        String notAnUpsert = "load only upserts, so send a file with '" + verb + "' actions to /_bulk";
+        String notWhole = "load only upserts, so send a file with '" + verb + "' actions to /_bulk";
         if (verb.equals("delete")) {
-            documents.reject(line, notAnUpsert);
+            documents.reject(line, notWhole);
         } else {
-            String id = target.hasNonNull("_id") ? target.get("_id").asString("") : null;
-            action = new Action(line, id, verb.equals("update") ? notAnUpsert : problem);
+            action = new Action(
+                    line,
+                    verb.equals("create"),
+                    textOf(target, "_id"),
+                    textOf(target, target.has("routing") ? "routing" : "_routing"),
+                    verb.equals("update") ? notWhole : problem);
         }
     }
 
-    /** Documents of two indexes could have the same ids, and would replace each other. */
-    private @Nullable String otherIndex(String index) {
-        firstIndex = firstIndex == null ? index : firstIndex;
-        return index.equals(firstIndex)
+    private static @Nullable String textOf(JsonNode object, String name) {
+        return object.hasNonNull(name) ? object.get(name).asString("") : null;
+    }
+
+    /** Documents of two indexes or types could have the same ids, and would replace each other. */
+    private @Nullable String otherOrigin(String field, String value) {
+        String first = origin.computeIfAbsent(field, absent -> value);
+        return value.equals(first)
                 ? null
-                : "it is for the index '" + index + "', and the rows above for '" + firstIndex + "'; split the file";
+                : "it is for the " + field.substring(1) + " '" + value + "', and the rows above for '" + first + "'; split the file";
     }
 
     private void offerId(String id) {
@@ -222,8 +260,10 @@ final class JsonShapes {
                 parser.skipChildren();
             } else if (name.equals(RowBuilder.RESERVED_ID)) {
                 offerId(parser.getString());
-            } else if (name.equals("_index")) {
-                Optional.ofNullable(otherIndex(parser.getString())).ifPresent(documents::spoil);
+            } else if (ORIGIN_FIELDS.contains(name)) {
+                Optional.ofNullable(otherOrigin(name, parser.getString())).ifPresent(documents::spoil);
+            } else if (name.equals("_routing")) {
+                documents.route(parser.getString());
             }
         }
         if (sources != 1) {

@@ -264,7 +264,7 @@ public final class LoadCommand extends CliCommand {
         if (loader.unchecked() > 0) {
             throw Failure.invalid(
                     loader.unchecked() + " documents are durable, but no indexer has said whether they fit"
-                            + " the mapping; see /_log/rejections once the indexers answer, or run the load again");
+                            + " the mapping, or found the id of a 'create' free; see /_log/rejections once the indexers answer, or run the load again");
         }
     }
 

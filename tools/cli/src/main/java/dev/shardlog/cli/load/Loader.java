@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import java.util.Arrays;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Op;
@@ -25,6 +26,8 @@ public final class Loader {
     private static final int WRITE_OVERHEAD_BYTES = 200;
 
     static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final byte[] IF_ABSENT = new Conditions(Conditions.Check.ABSENT, 0, 0, 0).encode();
 
     /** How far a load has got. */
     public record Progress(long loaded, long rejected, double fraction) {}
@@ -100,6 +103,11 @@ public final class Loader {
             }
 
             @Override
+            public void created(long line, String id, byte[] json) {
+                upsert(line, new Write(Op.UPSERT, index, id, json, IF_ABSENT));
+            }
+
+            @Override
             public void exported(long line, String id, long version, byte[] json, boolean analysedAlike) {
                 Write copy =
                         Conditions.carrying(Write.of(Op.UPSERT, index, id, json), Conditions.Check.MERGED, version);
@@ -119,7 +127,9 @@ public final class Loader {
                     rejected(line, refused.getMessage());
                     return;
                 }
-                ids.observe(write.id(), line);
+                if (!creates(write)) {
+                    ids.observe(write.id(), line);
+                }
                 lines.add(line);
                 add(write);
             }
@@ -153,6 +163,11 @@ public final class Loader {
     /** The documents that are durable, of which no indexer has said whether they fit the mapping. */
     public long unchecked() {
         return unchecked;
+    }
+
+    /** Whether one of its writes is refused if its id is taken. */
+    static boolean creates(Write write) {
+        return Arrays.equals(write.conditions(), IF_ABSENT);
     }
 
     public boolean hasSentAny() {

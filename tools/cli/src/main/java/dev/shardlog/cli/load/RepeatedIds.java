@@ -38,10 +38,30 @@ final class RepeatedIds {
 
     /** @param line counts from 1 */
     void observe(String id, long line) {
-        long earlier = put(Bytes.getLong(sha256.digest(id.getBytes(UTF_8)), 0), line);
+        long earlier = put(hashOf(id), line);
         if (earlier != 0 && repeats++ == 0) {
             example = "line " + line + " has the id of line " + earlier + ", '" + id + "'";
         }
+        count(earlier);
+    }
+
+    /** In place of {@link #observe}: whether an id comes with the label that it first had. */
+    boolean keeps(String id, String label) {
+        long mark = hashOf(label) | 1;
+        long earlier = put(hashOf(id), mark);
+        count(earlier);
+        if (earlier == 0 || earlier == mark) {
+            return true;
+        }
+        put(hashOf(id), earlier);
+        return false;
+    }
+
+    private long hashOf(String text) {
+        return Bytes.getLong(sha256.digest(text.getBytes(UTF_8)), 0);
+    }
+
+    private void count(long earlier) {
         if (earlier == 0 && ++size > slots() / 4 * 3) {
             makeRoom();
         }

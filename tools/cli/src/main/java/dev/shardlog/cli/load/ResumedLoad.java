@@ -129,10 +129,11 @@ final class ResumedLoad {
         }
     }
 
-    /** The indexers no longer tell which of these they refused. */
+    /** The indexers no longer tell which of these they refused, and only they knew whether a create found its id taken. */
     private CompletableFuture<Rejections> judgeSkipped(List<Write> writes) {
         resumed += writes.size();
         judge = judge != null ? judge : new DryRun(target.mapping(), new PrintWriter(Writer.nullWriter()));
-        return judge.apply(writes);
+        long creates = writes.stream().filter(Loader::creates).count();
+        return judge.apply(writes).thenApply(judged -> new Rejections(judged.rejected(), creates));
     }
 }

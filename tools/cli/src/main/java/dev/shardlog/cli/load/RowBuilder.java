@@ -34,6 +34,9 @@ final class RowBuilder {
     private @Nullable String problem;
     private @Nullable String unfitIdField;
     private int idRank;
+    private boolean creates;
+    private @Nullable String routing;
+    private @Nullable RepeatedIds routings;
     private @Nullable EqualRows equalRows;
 
     /** @param mayBeLoaded whether the index may hold rows of this file already */
@@ -60,6 +63,8 @@ final class RowBuilder {
         problem = null;
         unfitIdField = null;
         idRank = 0;
+        creates = false;
+        routing = null;
         return JsonRows.JSON.createGenerator(json);
     }
 
@@ -82,6 +87,17 @@ final class RowBuilder {
         int before = idRank;
         idRank = Math.max(idRank, field.equals(RESERVED_ID) ? 3 : field.equals("id") ? 2 : 1);
         return idRank > before;
+    }
+
+    /** The row must not replace a document that has its id. */
+    void onlyCreate() {
+        creates = true;
+    }
+
+    /** Where OpenSearch would put the row. There, documents that differ in this may share an id. */
+    void route(@Nullable String to) {
+        routing = to;
+        routings = routings != null || to == null ? routings : new RepeatedIds();
     }
 
     boolean isSpoiled() {
@@ -130,11 +146,18 @@ final class RowBuilder {
         if (id == null && idField != null) {
             spoil("it has no '" + idField + "' to use as its id");
         }
+        if (problem == null && id != null && routings != null && !routings.keeps(id, requireNonNullElse(routing, id))) {
+            spoil("a row above has its id and another 'routing', and an id names only one document here");
+        }
         if (problem != null) {
             reject(line, problem);
             return;
         }
         rows++;
+        if (creates && id != null) {
+            sink.created(line, id, json.toByteArray());
+            return;
+        }
         sink.document(line, id == null ? derivedId(line, content.get()) : id, json.toByteArray());
         if (id == null && mayBeLoaded) {
             former.get().stream()

@@ -5,6 +5,11 @@ public interface RowSink {
     /** A JSON object in UTF-8, with every number as it was written. */
     void document(long line, String id, byte[] json);
 
+    /** A document that must replace none, as for a {@code create} of {@code _bulk}. */
+    default void created(long line, String id, byte[] json) {
+        document(line, id, json);
+    }
+
     /** A document of an export, with the version that it had, and whether its new index analyses it as its old one did. */
     default void exported(long line, String id, long version, byte[] json, boolean analysedAlike) {
         document(line, id, json);

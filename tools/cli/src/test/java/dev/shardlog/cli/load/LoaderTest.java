@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
@@ -58,6 +59,41 @@ class LoaderTest {
 
     private static Stream<String> manyRows() {
         return IntStream.range(0, ROWS).mapToObj(n -> "{\"id\":" + n + ",\"a\":\"" + "x".repeat(1000) + "\"}");
+    }
+
+    private List<Write> writesOf(String... lines) throws IOException {
+        List<Write> sent = new ArrayList<>();
+        loader(Stream.of(lines).map(line -> line.replace('\'', '"')), writes -> {
+                    sent.addAll(writes);
+                    return completedFuture(Rejections.NONE);
+                })
+                .run();
+        return sent;
+    }
+
+    @Test
+    void aCreateReplacesNoDocumentAndAnIdKeepsItsSpelling() throws IOException {
+        List<Write> sent = writesOf(
+                "{'create':{'_id':1.10}}", "{'a':1}", "{'index':{'_id':1.1,'version':null}}", "{'a':2}");
+
+        assertThat(sent).extracting(Write::id).containsExactly("1.10", "1.1");
+        assertThat(sent)
+                .extracting(Conditions::of)
+                .containsExactly(new Conditions(Conditions.Check.ABSENT, 0, 0, 0), null);
+    }
+
+    @Test
+    void rowsThatOnlyTheirRoutingOrTypeTellsApartDoNotReplaceEachOther() throws IOException {
+        List<Write> sent = writesOf(
+                "{'index':{'_id':'a','_type':'lamp','routing':'east'}}", "{'n':1}",
+                "{'index':{'_id':'a','routing':'west'}}", "{'n':2}",
+                "{'index':{'_id':'a','routing':'east'}}", "{'n':3}",
+                "{'index':{'_id':'a','_type':'desk','routing':'east'}}", "{'n':4}");
+
+        assertThat(sent).hasSize(2);
+        assertThat(rejections).satisfiesExactly(
+                first -> assertThat(first).startsWith("4:").contains("routing"),
+                second -> assertThat(second).startsWith("8:").contains("type 'desk'"));
     }
 
     @Test
