@@ -13,7 +13,7 @@ An independent tester (a model) read the new code, and tried it on real processe
 | Tried | Result |
 |---|---|
 | Gets, searches, swaps, deletions and keyless writes, for two minutes at a time. Gateways were cut from the metadata and from each other, or were deposed, paused or restarted just before an outage of the metadata | No stale name, missed refresh or doubled write. Later runs also held `max_staleness` and `Shardlog-Lag-Millis` against the times of acks |
-| 488 random facets over three partitions and up to three indexes, against counts made outside | 482 were exact. Of the other six, the five that were looked at stated an error bound, and had `min_doc_count: 0` within another `terms` |
+| 488 random facets over three partitions and up to three indexes, against counts made outside | 482 were exact. Of the other six, the five that were looked at stated an error bound, and had `min_doc_count: 0` within another `terms`. [wrong-1007](bugs/wrong-1007.md) would explain the sixth |
 | Scrolls across 13 changes of mappings, settings and types (wrong-65, wrong-66) | Each gave every hit once, or the documented 404 |
 | The fixes of loss-53 to loss-56 and crash-20 and 21 | Only read. An indexer whose files end before loss-55's gap is rebuilt, and does not cross it |
 

@@ -86,6 +86,11 @@ public record SearchParameters(Map<String, String> values, String token, boolean
             throw Failure.invalid(
                     "[preference] [" + values.get("preference") + "] is not supported; use a string of your own");
         }
+        for (String name : List.of("allow_no_indices", "allow_partial_search_results")) {
+            if (!values.getOrDefault(name, "").isEmpty()) {
+                var _ = Values.truth(name, values.getOrDefault(name, ""));
+            }
+        }
         for (String name : OF_QUERY) {
             if (values.containsKey(name) && !values.containsKey("q")) {
                 throw Failure.invalid("the parameter [" + name + "] needs [q]");

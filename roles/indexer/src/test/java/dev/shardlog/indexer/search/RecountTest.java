@@ -81,6 +81,17 @@ class RecountTest {
     }
 
     @Test
+    void aFacetWithinABucketThatAPartitionLeftOutDoesNotClaimToBeExact() {
+        fillWithOneBrandInDoubt();
+        String search = "{'aggs':{'a':{'terms':{'field':'brand','size':1,'shard_size':1},'aggs':{'b':{'terms':{'field':'brand'}}}}}}";
+
+        JsonNode inner = rig.search("shop", search.replace('\'', '"')).at("/aggregations/a/buckets/0/b");
+
+        assertThat(inner.at("/buckets/0/doc_count").intValue()).isEqualTo(40);
+        assertThat(inner.get("doc_count_error_upper_bound").intValue()).isEqualTo(6);
+    }
+
+    @Test
     void aValueThatComesIntoDoubtBetweenTheRoundsIsSettledToo() {
         fillWithOneBrandInDoubt();
         Wires.Rule recounts = rig.world

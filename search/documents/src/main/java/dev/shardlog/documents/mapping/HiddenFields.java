@@ -1,5 +1,8 @@
 package dev.shardlog.documents.mapping;
 
+import tools.jackson.databind.JsonNode;
+import java.util.Set;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.runtime.Failure;
@@ -8,8 +11,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Who may see what a mapping's {@code _source} hides. A token that may write could change that mapping, so only the others are kept
- * from it. The log outlasts a deleted index, and its records tell only the index's name, so such a name is marked.
+ * Who may see what a mapping's {@code _source} hides. Those who write supply those fields, so only the others are kept
+ * from them. The log outlasts a deleted index, and its records tell only the index's name, so such a name is marked.
  *
  * <pre>
  * hidden/NAME      empty; there for good once an index that hid fields has been deleted
@@ -38,6 +41,17 @@ public final class HiddenFields {
                                 Stream.of(Mappings.INDEXES + name),
                                 state.values(Mappings.INDEXES + name + '#').keySet().stream())
                         .anyMatch(key -> hides(state, key.substring(Mappings.INDEXES.length())));
+    }
+
+    /** As in OpenSearch, a mapping that hides fields goes on hiding just those. */
+    static void requireKept(Mapping known, IndexDefinition after) {
+        JsonNode asked = after.options().path("_source");
+        if (known.hidesFields()
+                && Stream.of("includes", "excludes")
+                        .anyMatch(name -> !Set.copyOf(Json.scalars(name, asked.path(name)))
+                                .equals(Set.copyOf(Json.scalars(name, known.shownSource().path(name)))))) {
+            throw Failure.invalid("[_source] cannot be changed once it hides fields; load a new index and swap an alias");
+        }
     }
 
     /** What the deletion of a scope has to write. */

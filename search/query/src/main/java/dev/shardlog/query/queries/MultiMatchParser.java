@@ -37,6 +37,9 @@ final class MultiMatchParser {
     Query parse(JsonNode options) {
         MatchOptions.allow("multi_match", options, MatchOptions.FOR_WORDS, "fields", "type", "tie_breaker", "slop");
         Type type = Json.choice(options, "type", Type.BEST_FIELDS);
+        if (type == Type.BOOL_PREFIX && Json.count(options, "slop", 0) != 0) {
+            throw Failure.invalid("[slop] is not supported with type [bool_prefix]");
+        }
         Map<String, Float> patterns = patternsOf(Json.scalars("fields", options.path("fields")));
         MatchOptions match = MatchOptions.parse(options, patterns.containsKey("*"));
         if (match.fuzziness() != null

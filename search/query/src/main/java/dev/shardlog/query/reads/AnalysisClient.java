@@ -2,6 +2,7 @@ package dev.shardlog.query.reads;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import dev.shardlog.documents.mapping.Analyses;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
@@ -78,6 +79,11 @@ public final class AnalysisClient {
 
     private static Analysis chosen(Mapping mapping, ObjectNode json) {
         Analyses analyses = mapping.analyses();
+        for (String whole : List.of("analyzer", "normalizer", "field")) {
+            if (json.has(whole) && Stream.of("tokenizer", "filter", "char_filter").anyMatch(part -> !Json.elements(json.path(part)).isEmpty())) {
+                throw Failure.invalid("[" + whole + "] cannot be used with [tokenizer], [filter] or [char_filter]");
+            }
+        }
         if (json.has("tokenizer")) {
             return analyses.define(json);
         }

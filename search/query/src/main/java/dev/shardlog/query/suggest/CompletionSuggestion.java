@@ -55,6 +55,8 @@ record CompletionSuggestion(List<Lookup> lookups) implements Suggestion {
                     .anyMatch(mapping::isNested)) {
                 throw Failure.invalid("[completion] is not supported on [" + path + "], which lies in a nested object");
             }
+            // As in OpenSearch, an [analyzer] has to exist, but the field's own reads the prefix.
+            var _ = mapping.searchAnalysisOf(field, json);
             Completing asked = new Completing(
                     options,
                     size,

@@ -51,8 +51,8 @@ record PhraseSuggestion(
     private record Choice(String term, double likeness, boolean typed) {}
 
     private record Phrase(List<Choice> words, double score) {
-        String text(String separator) {
-            return words.stream().map(Choice::term).collect(Collectors.joining(separator));
+        String text() {
+            return words.stream().map(Choice::term).collect(Collectors.joining(" "));
         }
     }
 
@@ -173,7 +173,7 @@ record PhraseSuggestion(
         Corrector corrector = new Corrector(steps);
         indexes.forEach(corrector::correct);
         for (Phrase phrase : corrector.best) {
-            String corrected = phrase.text(model.separator());
+            String corrected = phrase.text();
             if (shown.size() < size && shown.add(corrected)) {
                 memory.add(OPTION_BYTES
                         + 8L
@@ -197,14 +197,14 @@ record PhraseSuggestion(
                 .mapToObj(place -> (changed.test(place) && !changed.test(place - 1) ? tags.getFirst() : "")
                         + words.get(place).term()
                         + (changed.test(place) && !changed.test(place + 1) ? tags.getLast() : ""))
-                .collect(Collectors.joining(model.separator()));
+                .collect(Collectors.joining(" "));
     }
 
     /** Tries every phrase that has few enough changes. */
     private final class Corrector {
         final NavigableSet<Phrase> best =
                 new TreeSet<>(Comparator.comparingDouble((Phrase phrase) -> -(float) phrase.score())
-                        .thenComparing(phrase -> phrase.text(" ")));
+                        .thenComparing(Phrase::text));
         private final SuggestSteps steps;
         private List<List<Choice>> places = List.of();
         private double cutoff;

@@ -1,0 +1,18 @@
+# wrong-1001: options that were accepted and not heeded
+
+**Fixed. Found by** a tester, a model, from public bug reports.
+
+**How it showed.** `"size": 10` made a `_delete_by_query` stop after ten documents, and report success. `_source` in an `_update_by_query` did nothing.
+
+**Cause.** A wrong guess, that `size` in the body is an old name of `max_docs`. It is the size of a batch.
+
+**Fix.** Both act as in OpenSearch. A script then listed the names that a parser allows and its file never reads, and about 120 requests with such options went to both servers.
+
+| Now | Options |
+|---|---|
+| Heeded as in OpenSearch | A phrase suggester's `separator` finds shingles, and no longer joins the answer's words |
+| Refused by name | Two values of `max_docs`; `slice` with `slices`; a malformed `slices`, `scroll`, `search_type`, `allow_no_indices` or `allow_partial_search_results`; `df` and its kin without `q`; `slop` with `bool_prefix`; a completion's unknown `analyzer`; a `tokenizer` beside an `analyzer` or `field` in `_analyze`; `whole_source` in a list of inner or top hits |
+| Still taken, where OpenSearch refuses | Malformed values of options that change nothing, such as `realtime` and `collect_mode`; any metric of `_stats`; `slice` without a scroll; `q` beside a body in `_count`, where it wins as in a search; the marks of a second search, such as `wraps.` |
+| Still taken, where OpenSearch gives less | A phrase suggester's `shard_size` below its `size` |
+
+**Tests.** `WritesByQueryTest`, `OddOptionsTest`.

@@ -1,0 +1,71 @@
+package dev.shardlog.indexer.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.indexer.Rig;
+import dev.shardlog.protocol.Write;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Rare analysers and options get OpenSearch's answer, or are refused by name. JSON is written with single quotes. */
+class OddOptionsTest {
+    private final Rig rig = new Rig(1, 1, 1, 1, 1).startAll();
+
+    OddOptionsTest() {
+        rig.await(rig.indexes.create("shop", """
+                {'settings': {'analysis': {
+                   'filter': {'parts': {'type': 'word_delimiter_graph', 'preserve_original': true}, 'long': {'type': 'length', 'min': 2}},
+                   'analyzer': {'typed': {'tokenizer': 'whitespace', 'filter': ['lowercase', 'parts', 'long']}}}},
+                 'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'typed'},
+                                             'code': {'type': 'keyword'}, 'start': {'type': 'completion'}}}}""".replace('\'', '"').getBytes(UTF_8)));
+        rig.append(Write.upsert("shop", "1", "{\"title\":\"oak desk\",\"code\":\" \"}"));
+        rig.refresh("shop");
+    }
+
+    private JsonNode search(String body) {
+        return rig.search("shop", body.replace('\'', '"'));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "'match':{'title':{'query':'A4 paper','operator':'and'}}",
+        "'match':{'title':{'query':'A4 paper','fuzziness':1}}",
+        "'match':{'code':{'query':'A4 paper','analyzer':'typed'}}",
+        "'match_bool_prefix':{'title':'A4 paper'}",
+        "'match_phrase':{'title':'A4 paper'}",
+        "'match_phrase_prefix':{'title':'A4 paper'}",
+        "'multi_match':{'query':'A4 paper','type':'cross_fields','analyzer':'typed','fields':['title','code']}"
+    })
+    void aWordWhosePartsAreAllDroppedFailsNoSearch(String query) {
+        assertThat(search("{'query':{" + query + "},'highlight':{'fields':{'title':{}}}}").at("/hits/total/value"))
+                .hasToString("0");
+    }
+
+    @Test
+    void aPhrasesSeparatorIsThatOfItsShinglesAndNotOfTheAnswer() {
+        assertThat(search("{'suggest':{'s':{'text':'oak desc','phrase':{'field':'title','separator':'_','confidence':0}}}}")
+                        .at("/suggest/s/0/options/0/text").asString())
+                .isEqualTo("oak desk");
+    }
+
+    @Test
+    void aBlankValueHasNoOpeningToShow() {
+        assertThat(search("{'highlight':{'fields':{'code':{'no_match_size':5}}}}").at("/hits/hits/0").propertyNames())
+                .contains("_source").doesNotContain("highlight");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        slop         | {'query':{'multi_match':{'query':'oak d','type':'bool_prefix','slop':1}}}
+        unheard      | {'suggest':{'s':{'prefix':'o','completion':{'field':'start','analyzer':'unheard'}}}}
+        whole_source | {'aggs':{'a':{'top_hits':{'whole_source':true}}}}
+        """)
+    void anOptionThatWouldDoNothingIsRefused(String name, String body) {
+        assertThatThrownBy(() -> search(body)).hasMessageContaining(name);
+    }
+}
