@@ -46,6 +46,15 @@ class OddOptionsTest {
                 .hasToString("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"match", "match_bool_prefix", "match_phrase", "match_phrase_prefix"})
+    void norDoesItKeepAnotherClausesHitFromBeingHighlighted(String kind) {
+        String either = "{'bool':{'should':[{'match':{'title':'oak'}},{'" + kind + "':{'title':'A4 paper'}}]}}";
+
+        assertThat(search("{'query':" + either + ",'explain':true,'highlight':{'fields':{'title':{}}}}").at("/hits/hits/0/highlight/title/0").asString())
+                .isEqualTo("<em>oak</em> desk");
+    }
+
     @Test
     void aPhrasesSeparatorIsThatOfItsShinglesAndNotOfTheAnswer() {
         assertThat(search("{'suggest':{'s':{'text':'oak desc','phrase':{'field':'title','separator':'_','confidence':0}}}}")

@@ -1,5 +1,6 @@
 package dev.shardlog.index.analysis;
 
+import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 
 /**
  * The words of a query where some stand in others' place, as synonyms do. One may stand for several, which makes them a graph.
- * The queries that it gives hold terms, synonyms, phrases and spans.
+ * The queries that it gives hold terms, synonyms, phrases and spans, or match nothing.
  */
 public final class WordGraph extends QueryBuilder {
     /** Gives what the last word of a phrase stands for. */
@@ -59,6 +60,15 @@ public final class WordGraph extends QueryBuilder {
         } catch (IllegalArgumentException tooDeep) {
             throw Failure.invalid("the query's text has too many words: " + tooDeep.getMessage());
         }
+    }
+
+    /** A filter that drops every part of a word can leave the graph with no path. As in OpenSearch, nothing then matches. */
+    @Override
+    protected Query analyzeGraphBoolean(String name, TokenStream source, BooleanClause.Occur operator) throws IOException {
+        source.reset();
+        return new GraphTokenStreamFiniteStrings(source).getFiniteStrings().hasNext()
+                ? super.analyzeGraphBoolean(name, source, operator)
+                : new MatchNoDocsQuery();
     }
 
     /** As in OpenSearch, without slop each stretch of the graph is a choice of spans, so the paths of different stretches do not multiply. */

@@ -1,5 +1,6 @@
 package dev.shardlog.index.details;
 
+import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Patterns;
@@ -167,6 +168,9 @@ final class SoughtWords {
     }
 
     private static List<org.apache.lucene.search.Query> partsOf(org.apache.lucene.search.Query graph) {
+        if (graph instanceof MatchNoDocsQuery) {
+            return List.of();
+        }
         return graph instanceof BooleanQuery several
                 ? several.clauses().stream().map(BooleanClause::query).toList()
                 : List.of(graph);

@@ -1,5 +1,6 @@
 package dev.shardlog.index.queries;
 
+import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
@@ -80,13 +81,11 @@ record GraphTranslator(Translator translator, boolean scored) {
             case SynonymQuery synonyms -> {
                 List<String> words =
                         synonyms.getTerms().stream().map(Term::text).toList();
-                // A filter that drops every word of a stretch leaves a hole, which matches nothing, as in OpenSearch.
-                yield words.isEmpty()
-                        ? Clause.NOTHING
-                        : match.fields().size() == 1
+                yield match.fields().size() == 1
                                 ? synonymsIn(match.fields().getFirst(), words)
                                 : MatchTranslator.inAnyField(translator, match, words, scored);
             }
+            case MatchNoDocsQuery _ -> Clause.NOTHING;
             case PhraseQuery phrase -> path(match, phrase, unfinished != null);
             case BooleanQuery paths -> {
                 for (BooleanClause path : paths) {
