@@ -32,17 +32,19 @@ class OddOptionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "'match':{'title':{'query':'A4 paper','operator':'and'}}",
-        "'match':{'title':{'query':'A4 paper','fuzziness':1}}",
-        "'match':{'code':{'query':'A4 paper','analyzer':'typed'}}",
-        "'match_bool_prefix':{'title':'A4 paper'}",
-        "'match_phrase':{'title':'A4 paper'}",
-        "'match_phrase_prefix':{'title':'A4 paper'}",
-        "'multi_match':{'query':'A4 paper','type':'cross_fields','analyzer':'typed','fields':['title','code']}"
-    })
+    @ValueSource(
+            strings = {
+                "'match':{'title':{'query':'A4 paper','operator':'and'}}",
+                "'match':{'title':{'query':'A4 paper','fuzziness':1}}",
+                "'match':{'code':{'query':'A4 paper','analyzer':'typed'}}",
+                "'match_bool_prefix':{'title':'A4 paper'}",
+                "'match_phrase':{'title':'A4 paper'}",
+                "'match_phrase_prefix':{'title':'A4 paper'}",
+                "'multi_match':{'query':'A4 paper','type':'cross_fields','analyzer':'typed','fields':['title','code']}"
+            })
     void aWordWhosePartsAreAllDroppedFailsNoSearch(String query) {
-        assertThat(search("{'query':{" + query + "},'highlight':{'fields':{'title':{}}}}").at("/hits/total/value"))
+        assertThat(search("{'query':{" + query + "},'highlight':{'fields':{'title':{}}}}")
+                        .at("/hits/total/value"))
                 .hasToString("0");
     }
 
@@ -51,21 +53,28 @@ class OddOptionsTest {
     void norDoesItKeepAnotherClausesHitFromBeingHighlighted(String kind) {
         String either = "{'bool':{'should':[{'match':{'title':'oak'}},{'" + kind + "':{'title':'A4 paper'}}]}}";
 
-        assertThat(search("{'query':" + either + ",'explain':true,'highlight':{'fields':{'title':{}}}}").at("/hits/hits/0/highlight/title/0").asString())
+        assertThat(search("{'query':" + either + ",'explain':true,'highlight':{'fields':{'title':{}}}}")
+                        .at("/hits/hits/0/highlight/title/0")
+                        .asString())
                 .isEqualTo("<em>oak</em> desk");
     }
 
     @Test
     void aPhrasesSeparatorIsThatOfItsShinglesAndNotOfTheAnswer() {
-        assertThat(search("{'suggest':{'s':{'text':'oak desc','phrase':{'field':'title','separator':'_','confidence':0}}}}")
-                        .at("/suggest/s/0/options/0/text").asString())
+        assertThat(search(
+                                "{'suggest':{'s':{'text':'oak desc','phrase':{'field':'title','separator':'_','confidence':0}}}}")
+                        .at("/suggest/s/0/options/0/text")
+                        .asString())
                 .isEqualTo("oak desk");
     }
 
     @Test
     void aBlankValueHasNoOpeningToShow() {
-        assertThat(search("{'highlight':{'fields':{'code':{'no_match_size':5}}}}").at("/hits/hits/0").propertyNames())
-                .contains("_source").doesNotContain("highlight");
+        assertThat(search("{'highlight':{'fields':{'code':{'no_match_size':5}}}}")
+                        .at("/hits/hits/0")
+                        .propertyNames())
+                .contains("_source")
+                .doesNotContain("highlight");
     }
 
     @ParameterizedTest

@@ -83,7 +83,8 @@ class RecountTest {
     @Test
     void aFacetWithinABucketThatAPartitionLeftOutDoesNotClaimToBeExact() {
         fillWithOneBrandInDoubt();
-        String search = "{'aggs':{'a':{'terms':{'field':'brand','size':1,'shard_size':1},'aggs':{'b':{'terms':{'field':'brand'}}}}}}";
+        String search =
+                "{'aggs':{'a':{'terms':{'field':'brand','size':1,'shard_size':1},'aggs':{'b':{'terms':{'field':'brand'}}}}}}";
 
         JsonNode inner = rig.search("shop", search.replace('\'', '"')).at("/aggregations/a/buckets/0/b");
 

@@ -105,7 +105,8 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
 
     /** Reads the body of {@code PUT /INDEX/_mapping}. */
     public static Declaration ofMappings(Mapping known, JsonNode request) {
-        Declaration asked = ofMappings(known, parsing(BAD_MAPPING, () -> MappingJson.withStoredNullValues(known, request)), true);
+        Declaration asked =
+                ofMappings(known, parsing(BAD_MAPPING, () -> MappingJson.withStoredNullValues(known, request)), true);
         HiddenFields.requireKept(known, asked.definition);
         return asked;
     }

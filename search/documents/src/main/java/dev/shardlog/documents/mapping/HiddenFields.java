@@ -1,14 +1,14 @@
 package dev.shardlog.documents.mapping;
 
-import tools.jackson.databind.JsonNode;
-import java.util.Set;
-import dev.shardlog.documents.values.Json;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Who may see what a mapping's {@code _source} hides. Those who write supply those fields, so only the others are kept
@@ -49,8 +49,10 @@ public final class HiddenFields {
         if (known.hidesFields()
                 && Stream.of("includes", "excludes")
                         .anyMatch(name -> !Set.copyOf(Json.scalars(name, asked.path(name)))
-                                .equals(Set.copyOf(Json.scalars(name, known.shownSource().path(name)))))) {
-            throw Failure.invalid("[_source] cannot be changed once it hides fields; load a new index and swap an alias");
+                                .equals(Set.copyOf(
+                                        Json.scalars(name, known.shownSource().path(name)))))) {
+            throw Failure.invalid(
+                    "[_source] cannot be changed once it hides fields; load a new index and swap an alias");
         }
     }
 

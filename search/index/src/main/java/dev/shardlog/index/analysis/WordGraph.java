@@ -1,6 +1,5 @@
 package dev.shardlog.index.analysis;
 
-import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
@@ -64,7 +64,8 @@ public final class WordGraph extends QueryBuilder {
 
     /** A filter that drops every part of a word can leave the graph with no path. As in OpenSearch, nothing then matches. */
     @Override
-    protected Query analyzeGraphBoolean(String name, TokenStream source, BooleanClause.Occur operator) throws IOException {
+    protected Query analyzeGraphBoolean(String name, TokenStream source, BooleanClause.Occur operator)
+            throws IOException {
         source.reset();
         return new GraphTokenStreamFiniteStrings(source).getFiniteStrings().hasNext()
                 ? super.analyzeGraphBoolean(name, source, operator)

@@ -83,10 +83,10 @@ final class Highlighter implements Detail {
                 for (Passage passage : text.isEmpty() ? List.<Passage>of() : passagesOf(each, text)) {
                     String marked = mark(text, passage, each.field().marking());
                     if (!marked.isEmpty()) {
-                    into.get(i)
-                            .withObjectProperty("highlight")
-                            .withArrayProperty(each.field().path())
-                            .add(marked);
+                        into.get(i)
+                                .withObjectProperty("highlight")
+                                .withArrayProperty(each.field().path())
+                                .add(marked);
                     }
                 }
                 if (each.finder() != null) {

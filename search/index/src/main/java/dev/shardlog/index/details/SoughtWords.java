@@ -1,6 +1,5 @@
 package dev.shardlog.index.details;
 
-import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Patterns;
@@ -45,6 +44,7 @@ import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.SynonymQuery;

@@ -1,6 +1,5 @@
 package dev.shardlog.index.queries;
 
-import org.apache.lucene.search.MatchNoDocsQuery;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
@@ -33,6 +32,7 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -82,8 +82,8 @@ record GraphTranslator(Translator translator, boolean scored) {
                 List<String> words =
                         synonyms.getTerms().stream().map(Term::text).toList();
                 yield match.fields().size() == 1
-                                ? synonymsIn(match.fields().getFirst(), words)
-                                : MatchTranslator.inAnyField(translator, match, words, scored);
+                        ? synonymsIn(match.fields().getFirst(), words)
+                        : MatchTranslator.inAnyField(translator, match, words, scored);
             }
             case MatchNoDocsQuery _ -> Clause.NOTHING;
             case PhraseQuery phrase -> path(match, phrase, unfinished != null);

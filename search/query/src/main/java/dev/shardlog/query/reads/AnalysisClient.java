@@ -2,7 +2,6 @@ package dev.shardlog.query.reads;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
 import dev.shardlog.documents.mapping.Analyses;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
@@ -19,6 +18,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -80,7 +80,9 @@ public final class AnalysisClient {
     private static Analysis chosen(Mapping mapping, ObjectNode json) {
         Analyses analyses = mapping.analyses();
         for (String whole : List.of("analyzer", "normalizer", "field")) {
-            if (json.has(whole) && Stream.of("tokenizer", "filter", "char_filter").anyMatch(part -> !Json.elements(json.path(part)).isEmpty())) {
+            if (json.has(whole)
+                    && Stream.of("tokenizer", "filter", "char_filter")
+                            .anyMatch(part -> !Json.elements(json.path(part)).isEmpty())) {
                 throw Failure.invalid("[" + whole + "] cannot be used with [tokenizer], [filter] or [char_filter]");
             }
         }

@@ -90,7 +90,9 @@ class HiddenFieldsTest {
             assertHides(reader, request);
         }
         assertHides(editor, "POST /shop/_update/1?_source=true {'doc':{'cost':1}}");
-        assertThat(ask(editor, "PUT /shop/_mapping {'_source':{'enabled':true}}").status()).isEqualTo(400);
+        assertThat(ask(editor, "PUT /shop/_mapping {'_source':{'enabled':true}}")
+                        .status())
+                .isEqualTo(400);
         must("PUT /shop/_mapping", "{'_source':" + source + "}");
         assertNeedsWrite("GET /shop/_doc/1?whole_source");
         assertNeedsWrite("GET /shop/_source/1?whole_source");

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import tools.jackson.databind.node.ObjectNode;
 import java.io.Reader;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Makes documents of a file's JSON values, whose shape the first one tells. */
 final class JsonShapes {
@@ -51,7 +51,11 @@ final class JsonShapes {
 
     /** An action whose document comes next. */
     private record Action(
-            long line, boolean creates, @Nullable String id, @Nullable String routing, @Nullable String problem) {}
+            long line,
+            boolean creates,
+            @Nullable String id,
+            @Nullable String routing,
+            @Nullable String problem) {}
 
     private final DocumentFile file;
     private final Shape shape;
@@ -211,7 +215,9 @@ final class JsonShapes {
             }
             String own = !ACTION_FIELDS.contains(name) || !option.getValue().isValueNode()
                     ? "load does not take its action's '" + name + "'"
-                    : ORIGIN_FIELDS.contains(name) ? otherOrigin(name, option.getValue().asString()) : null;
+                    : ORIGIN_FIELDS.contains(name)
+                            ? otherOrigin(name, option.getValue().asString())
+                            : null;
             problem = own == null ? problem : own;
         }
         String notWhole = "load only upserts, so send a file with '" + verb + "' actions to /_bulk";
@@ -236,7 +242,8 @@ final class JsonShapes {
         String first = origin.computeIfAbsent(field, absent -> value);
         return value.equals(first)
                 ? null
-                : "it is for the " + field.substring(1) + " '" + value + "', and the rows above for '" + first + "'; split the file";
+                : "it is for the " + field.substring(1) + " '" + value + "', and the rows above for '" + first
+                        + "'; split the file";
     }
 
     private void offerId(String id) {

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import java.util.Arrays;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Op;
@@ -10,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

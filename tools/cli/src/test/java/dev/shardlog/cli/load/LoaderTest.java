@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.client.api.Rejections;
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -73,8 +73,8 @@ class LoaderTest {
 
     @Test
     void aCreateReplacesNoDocumentAndAnIdKeepsItsSpelling() throws IOException {
-        List<Write> sent = writesOf(
-                "{'create':{'_id':1.10}}", "{'a':1}", "{'index':{'_id':1.1,'version':null}}", "{'a':2}");
+        List<Write> sent =
+                writesOf("{'create':{'_id':1.10}}", "{'a':1}", "{'index':{'_id':1.1,'version':null}}", "{'a':2}");
 
         assertThat(sent).extracting(Write::id).containsExactly("1.10", "1.1");
         assertThat(sent)
@@ -91,9 +91,10 @@ class LoaderTest {
                 "{'index':{'_id':'a','_type':'desk','routing':'east'}}", "{'n':4}");
 
         assertThat(sent).hasSize(2);
-        assertThat(rejections).satisfiesExactly(
-                first -> assertThat(first).startsWith("4:").contains("routing"),
-                second -> assertThat(second).startsWith("8:").contains("type 'desk'"));
+        assertThat(rejections)
+                .satisfiesExactly(
+                        first -> assertThat(first).startsWith("4:").contains("routing"),
+                        second -> assertThat(second).startsWith("8:").contains("type 'desk'"));
     }
 
     @Test
