@@ -69,7 +69,7 @@ public final class WordGraph extends QueryBuilder {
         source.reset();
         return new GraphTokenStreamFiniteStrings(source).getFiniteStrings().hasNext()
                 ? super.analyzeGraphBoolean(name, source, operator)
-                : new MatchNoDocsQuery();
+                : MatchNoDocsQuery.INSTANCE;
     }
 
     /** As in OpenSearch, without slop each stretch of the graph is a choice of spans, so the paths of different stretches do not multiply. */
