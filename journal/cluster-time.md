@@ -18,7 +18,7 @@ Only the last was built, so none of the others has numbers.
 | The leader takes the median of clocks in heartbeats | It cannot tell how long a heartbeat waited, so a leader that wakes from a pause computes a time that is behind by the pause. It also needs a leader |
 | Each node reads five members, and takes the median | Five small calls a second for each node. Chosen: the reader times its own round trips, and the metadata needs no change |
 
-A node whose own clock is within a second of the median uses its own, so a healthy cluster's timestamps are what they were. `ArchitectureTest` keeps
+A node whose own clock is within a second of the median uses its own, so a healthy cluster's timestamps are what they were. That second was later [narrowed to the readings' own error](field-order.md). `ArchitectureTest` keeps
 new code off the wall clock.
 
 ## Marks that 0.2.0 left

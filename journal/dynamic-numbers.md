@@ -13,7 +13,7 @@ A `float` also made codes of 13 digits match each other.
 | **Each value in the one column that holds it** | Chosen (b0c0dd5). A write costs what it did, filters ask both columns, and a field of whole numbers is exactly OpenSearch's `long` |
 
 The mapping notes the first fraction, so that sorts and aggregations read both columns as doubles from then on. No write's outcome depends on that note,
-so replicas need no barrier for it. The price: a field that has both fractions and codes beyond 2^53 filters exactly, but sorts those codes by their nearest doubles.
+so replicas need no barrier for it. The price: a field that has both fractions and codes beyond 2^53 filters exactly, but [refuses](bugs/wrong-1003.md) to sort or group those codes.
 None of the options was timed.
 
 A rejected document also fixed types, since its fields were proposed before its values were checked. A replica cannot simply refuse `[8, "XL"]`: another, with a newer
