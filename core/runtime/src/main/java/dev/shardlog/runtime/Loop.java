@@ -24,6 +24,14 @@ public interface Loop extends Executor {
     long wallMicros();
 
     /**
+     * The wall clock less the monotonic one. It dates nothing, but it grows while the machine is suspended, which nothing else
+     * shows. It also changes when the date is set.
+     */
+    default long clockGapMicros() {
+        return wallMicros() - nowNs() / 1000;
+    }
+
+    /**
      * Monotonic time that passes only while this loop runs. A node that was paused or starved has heard nothing, and must not
      * hold that against others, so it measures their silence by this clock. Read it only on the loop.
      */

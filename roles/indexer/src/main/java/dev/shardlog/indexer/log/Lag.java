@@ -53,7 +53,7 @@ public final class Lag {
     private boolean recovering = true;
 
     private long updatedNs;
-    private long updatedWallMicros;
+    private long updatedGapMicros;
 
     /** Whether a pause has ended a probe since the tails that it last reached. The present probe says nothing of that time. */
     private boolean interrupted;
@@ -90,7 +90,7 @@ public final class Lag {
         this.probedNs = loop.nowNs();
         this.reachedProbeNs = probedNs;
         this.updatedNs = probedNs;
-        this.updatedWallMicros = loop.wallMicros();
+        this.updatedGapMicros = loop.clockGapMicros();
         this.askedAllNs = probedNs;
         this.fed = new long[shards.size()];
         this.fedAwakeNs = new long[shards.size()];
@@ -109,7 +109,7 @@ public final class Lag {
             probe();
         }
         updatedNs = loop.nowNs();
-        updatedWallMicros = loop.wallMicros();
+        updatedGapMicros = loop.clockGapMicros();
         if (probing && tails.size() == shards.size()) {
             long[] wanted = shards.stream().mapToLong(tails::get).toArray();
             probing = !Positions.reach(searchable, wanted);
@@ -223,7 +223,7 @@ public final class Lag {
      * shows it. A date that has merely leapt costs one probe.
      */
     private long suspendedNs() {
-        long gainedMicros = loop.wallMicros() - updatedWallMicros - (loop.nowNs() - updatedNs) / 1000;
+        long gainedMicros = loop.clockGapMicros() - updatedGapMicros;
         long gainedNs = Math.min(TimeUnit.MICROSECONDS.toNanos(gainedMicros), LONGEST_SUSPENSION.toNanos());
         return gainedNs > PROBE_PERIOD.toNanos() ? gainedNs : 0;
     }
