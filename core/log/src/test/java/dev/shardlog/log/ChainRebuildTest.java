@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,28 @@ class ChainRebuildTest extends ShardInMemory {
         recover(archived, true);
         assertThat(chain.gaps()).containsExactly(new Gap(1, 2), new Gap(3, 3 + Gap.AFTER_RECOVERY));
         assertThat(write()).isEqualTo(3 + Gap.AFTER_RECOVERY);
+    }
+
+    /** What is left is the same as if the cut's link had committed, and the deposed owner's write had been acknowledged. */
+    @Test
+    @KnownBug(id = "wrong-1191", failsWith = "the lost write's position")
+    void aLostWritesPositionIsNotFilledFromACutWhoseLinkLost() {
+        write();
+        ShardLog deposed = log;
+        deposed.cut(HERE);
+        SegmentId unlinked = deposed.segment().id();
+        takeOver();
+        SegmentId heirs = log.segment().id();
+        assertThat(write()).isEqualTo(1);
+        log = deposed;
+        send(ProducerId.issue(node));
+        // The seal kept that write out of the old segment.
+        segments.get(archived.open().id()).blocks.removeIf(block -> block.offset() > 1);
+        segments.remove(heirs);
+        assertThat(segments).containsKey(unlinked);
+
+        recover(archived, true);
+        assertThat(chain.gapAt(1)).as("the lost write's position").isNotNull();
     }
 
     @Test
