@@ -24,6 +24,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Bounding the producer table](producer-table.md) | Ranges of dates stand for the producers that a shard has forgotten |
 | [One time for the cluster](cluster-time.md) | Each node takes the median of five clocks |
 | [Ages in running time](running-time.md) | Only time that a monotonic clock saw pass ages anything |
+| [A guard that compares](guard-that-compares.md) | A switch is rolled back only for lasting trouble that its source does not share |
+| [The time of an idle shard](idle-time.md) | Its writer probes the backend and records the time in the metadata, so no position is used |
 
 ## Brokers
 
@@ -51,6 +53,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Moving a bucket](bucket-move.md) | The metadata closes it, every incarnation is fenced, and the copy gets a label of its own |
 | [Late listings](late-listings.md) | Recovery asks for unlisted objects, from a watermark on |
 | [Damaged objects](object-damage.md) | Only the segments whose tail one may hide wait |
+| [Judging a bucket's lifecycle rules](lifecycle-rules.md) | A rule that is unread or not understood is never harmless |
+| [Zones in the bundled store](guests-in-other-zones.md) | A key whose holders share a zone gets a copy in another |
 
 ## Nodes and their messages
 
@@ -78,6 +82,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
 | [Cliffs at the interfaces](interfaces.md) | The limit on producers is what a shard always keeps; other suspects were left alone |
+| [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
 
 ## Documents and search
 
@@ -125,6 +130,10 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Settings, analysers and dynamic rules](index-declarations.md) | Nothing that is declared later changes what became of an earlier write |
 | [Rebuilding a replica](rebuilding-replicas.md) | Each source is tried in turn |
 | [Ambiguous files](ambiguous-files.md) | `load` refuses by name where it would have to guess |
+| [Which write chooses a new field's type](field-order.md) | A replica reads all shards' unapplied writes before it proposes a field |
+| [Whose idempotency key it is](idempotency-keys.md) | A key belongs to its token's name |
+| [A bound on deleted data](erasure.md) | Segments and snapshots are written again before their deleted data passes the bound |
+| [Keeping Lucene's fields within the heap](field-memory.md) | Fields in segments have a budget |
 
 ## Many machines
 
@@ -187,7 +196,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 
 ## Bugs
 
-Each bug that was found in 0.3.0 or later has a file of its own in [bugs](bugs), named after its kind and number, such as [loss-1](bugs/loss-1.md). These lists have the earlier ones, and what found them.
+[Fixes by release](fixes-by-release.md) sums them up to 0.6.0. Each bug that was found in 0.3.0 or later has a file of its own in [bugs](bugs), named after its kind and number, such as [loss-1](bugs/loss-1.md). These lists have the earlier ones, and what found them.
 
 | By | Lists |
 |---|---|
