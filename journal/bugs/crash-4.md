@@ -135,13 +135,22 @@ Ending scrolls, slow clients and connections, and forgetting sources, while the 
 
 **Cost.** The largest `_bulk` gets 429 for as long as an indexer's fields are nearly full. Half as many updates return their sources at once. Indexers of under 6 GiB make smaller segments. Speed was not measured.
 
+## Mappings, and unsent messages
+
+**Cause.** The limit of 400,000 fields took no account of heaps, and each loop's `Backlog` could take half of the heap beside the pool.
+
+**Fix.** [One plan for each role](../heap-plan.md) says what mappings may take, and the smallest heap limits the cluster's new fields. A writer's pool counts mappings, and both roles' pools count the backlog.
+In an overdrawn pool a caller may have 4 MiB of answers waiting, and in one that brims all callers have a quarter of their ceiling.
+
+**Tests.** `HeapPlanTest`, `SmallHeapsTest`, `BacklogCeilingTest`, and `IndexerMemoryTest.theMostMappingsFitASmallHeapBesideItsFields`, which now takes the limit from the metadata.
+
 ## Open
 
-- **By arithmetic.** Mappings are on every node's heap, up to 160 MB at the limit of 400,000 fields. That does not fit a heap of under about 1 GiB beside full fields, and a writer's pool does not count them.
-  Test: `IndexerMemoryTest.theMostMappingsFitASmallHeapBesideItsFields`.
+- **By arithmetic.** A small node that joins, or restarts, in a cluster that already maps more than its plan allows still gets all the mappings. Health says so. Refusing to start would keep stored data closed.
+  Test: `IndexerMemoryTest.mappingsThatLargerHeapsMadeFitASmallOne`. Templates' fields come on top of the limit, and other roles' heaps do not lower it.
 - **By arithmetic.** The limits' largest values add up to more than the heap. The sum at one moment is less only if each use gives way in time, which its test assumes.
-  A second reader, a model, therefore judged that test weaker, and the old one is back: `IndexerMemoryTest.anIndexersLargestLimitsAddUpToLessThanItsHeap`.
-- **By reading.** Unsent messages between nodes, connections of the binary protocol and [reads of a backend](crash-485.md) have bounds of their own outside the pool.
+  A second reader, a model, therefore judged that test weaker, and the old one is back: `IndexerMemoryTest.anIndexersLargestLimitsAddUpToLessThanItsHeap`. At 1 GiB, fields (67%), searches (17%) and buffers (12%) leave 4% for caches and changes, so it can pass only with fewer fields or smaller requests.
+- **By reading.** Analysers, connections of the binary protocol and [reads of a backend](crash-485.md) have bounds of their own outside the pool.
 - **By reading.** A relief's segment is not refused, and the upgrade from 0.2.0 indexes all its fields, whatever the heap. A merge that has waited for a second while no other ran may pass the fields' sum by what it holds itself.
 - The pool goes by estimates. It does not count segments' read buffers, a merge's copy of one column or terms' indexes. The join under heavy updates in 256 MB was not run again.
 

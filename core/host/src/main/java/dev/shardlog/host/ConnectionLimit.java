@@ -1,6 +1,7 @@
 package dev.shardlog.host;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -32,12 +33,6 @@ final class ConnectionLimit {
     private static final int NEWCOMERS = 64;
 
     private static final double CROWDED = 0.75;
-
-    /** Room for the largest frame of a client, however small the heap. */
-    private static final long LEAST_BYTES = 48 << 20;
-
-    /** While the process's pool brims, it keeps one part in this many of its limit. */
-    private static final int PART_KEPT = 8;
 
     /** What a connection is to its listener. */
     enum Use {
@@ -132,12 +127,12 @@ final class ConnectionLimit {
         this.limitBytes = limitBytes;
     }
 
-    /** Takes up to an eighth of the heap, and this part of the files that the process may open. */
+    /** Takes its share of the heap, and this part of the files that the process may open. */
     static ConnectionLimit within(EventLoop loop, double partOfFiles) {
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return new ConnectionLimit(
                 () -> (long) (partOfFiles * system.getMaxFileDescriptorCount()),
-                Math.max(LEAST_BYTES, Runtime.getRuntime().maxMemory() / 8),
+                HeapPlan.OF_THIS_PROCESS.connectionBytes(),
                 loop::nowNs);
     }
 
@@ -149,7 +144,7 @@ final class ConnectionLimit {
     }
 
     private long mostBytes() {
-        return pool.isBrimming() ? limitBytes / PART_KEPT : limitBytes;
+        return pool.isBrimming() ? limitBytes / HeapPlan.PART_KEPT_BY_CONNECTIONS : limitBytes;
     }
 
     /** Seats a new connection as a stranger. If nobody else can make room, it is closed. */

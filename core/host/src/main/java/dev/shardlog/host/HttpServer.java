@@ -2,6 +2,7 @@ package dev.shardlog.host;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -93,10 +94,9 @@ public final class HttpServer implements AutoCloseable {
             return new Limits(bodyBytes, heldBytes, shared);
         }
 
-        /** Holds up to an eighth of the heap, and at least two of the largest bodies. */
+        /** Holds its share of the heap, and at least two of the largest bodies. */
         public static Limits forBodiesOf(int bodyBytes) {
-            return new Limits(
-                    bodyBytes, Math.max(2L * bodyBytes, Runtime.getRuntime().maxMemory() / 8));
+            return new Limits(bodyBytes, Math.max(2L * bodyBytes, HeapPlan.OF_THIS_PROCESS.httpBytes()));
         }
     }
 

@@ -2,6 +2,8 @@ package dev.shardlog.host;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Invariants;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -37,7 +39,7 @@ public final class SocketNetwork implements Network {
                 new Handshake(credentials),
                 credentials.isNode(),
                 loop.worker("resolver"),
-                new Backlog(),
+                new Backlog(HeapPlan.OF_THIS_PROCESS.backlogBytes()),
                 new CompressionBudget(credentials.zone(), loop::nowNs));
     }
 
@@ -64,6 +66,11 @@ public final class SocketNetwork implements Network {
                         dialer.budget(),
                         seats.take(channel)))));
         return new Address(address.host(), port);
+    }
+
+    /** Counts what waits to be sent in this pool, and keeps less of it while that is full. Call it once, on the loop. */
+    public void countIn(HeapPool pool) {
+        dialer.backlog().countIn(pool);
     }
 
     /**

@@ -19,6 +19,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Network;
@@ -50,8 +51,9 @@ public final class LogReader implements TailSource {
     /** A writer's memory is unlikely to reach back further than this many segments. */
     private static final int RECENT_SEGMENTS = 2;
 
-    /** A backend answers with at least a block, however little was asked for. So many of the largest fill an eighth of the heap. */
-    private static final long BACKEND_READS = Math.max(2, Runtime.getRuntime().maxMemory() / 8 / Limits.REQUEST_BYTES);
+    /** A backend answers with at least a block, however little was asked for. So many of the largest fill their share of the heap. */
+    private static final long BACKEND_READS =
+            Math.max(2, HeapPlan.OF_THIS_PROCESS.backendReadBytes() / Limits.REQUEST_BYTES);
 
     private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofSeconds(10);
 

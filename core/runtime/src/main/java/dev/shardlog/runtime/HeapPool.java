@@ -16,14 +16,8 @@ import java.util.function.LongConsumer;
  * </pre>
  */
 public final class HeapPool {
-    /** With less, the largest request does not fit beside the floors. */
-    private static final long LEAST_HEAP_BYTES = 256 << 20;
-
     /** Caches hear of a change of one part in this many. */
     private static final int STEPS = 64;
-
-    /** What a node with no data holds. It counts only in a small heap. */
-    private static final long IDLE_BYTES = 32 << 20;
 
     private final long capacityBytes;
     private final AtomicLong freeBytes;
@@ -34,24 +28,6 @@ public final class HeapPool {
     public HeapPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
         this.freeBytes = new AtomicLong(capacityBytes);
-    }
-
-    /** With an idle node, it fits the old generation of the serial collector, which is two thirds of the heap. */
-    public static long capacityIn(long heapBytes) {
-        return heapBytes / 3 * 2 - idleBytesIn(heapBytes);
-    }
-
-    /** Throws a {@link Failure} if the limits of a node with a pool cannot fit this heap. */
-    public static void requireLeastHeap(long heapBytes) {
-        if (heapBytes < LEAST_HEAP_BYTES) {
-            throw Failure.invalid(
-                    "its heap is " + (heapBytes >> 20) + " MiB, and a writer or an indexer needs at least "
-                            + (LEAST_HEAP_BYTES >> 20) + " MiB; raise heap_percent or -Xmx");
-        }
-    }
-
-    public static long idleBytesIn(long heapBytes) {
-        return Math.min(heapBytes / 10, IDLE_BYTES);
     }
 
     /** For users whose own limits are enough. */
@@ -66,7 +42,11 @@ public final class HeapPool {
 
     /** Whether so much more may be taken by a request that would else never run. */
     public boolean mayOverdraw(long moreBytes) {
-        return freeBytes.get() - moreBytes >= -capacityBytes / 4;
+        return freeBytes.get() - moreBytes >= -overdraftBytes();
+    }
+
+    long overdraftBytes() {
+        return capacityBytes / 4;
     }
 
     /** The most that it holds without {@linkplain #isBrimming brimming}, beyond its capacity. */

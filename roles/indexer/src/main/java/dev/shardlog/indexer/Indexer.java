@@ -138,11 +138,9 @@ public final class Indexer {
                 around,
                 SearchWorkers.cold(loop, tuning.searchWorkers()),
                 new SearchMemory(tuning.searchBytes(), around.memory().pool()));
-        around.memory().lendTo(bytes -> {
-            // Searches read most things only once from the files.
-            around.pages().resize(bytes / 4);
-            searches.resizeCache(bytes - bytes / 4);
-        });
+        // Searches read most things only once from the files.
+        around.memory().lendTo(1, around.pages()::resize);
+        around.memory().lendTo(3, searches::resizeCache);
         Network served = NodeDetourServer.on(network, metadata);
         served.serve(
                 IndexerMessages.GetDocument.class,

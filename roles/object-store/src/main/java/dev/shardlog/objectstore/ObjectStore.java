@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public final class ObjectStore {
     /** For the {@link HttpServer} that serves {@link #handler}. */
     public static final HttpServer.Limits HTTP_LIMITS = new HttpServer.Limits(
             S3Bucket.MAX_OBJECT_BYTES,
-            Math.max(2L * S3Bucket.MAX_OBJECT_BYTES, Runtime.getRuntime().maxMemory() / 3));
+            Math.max(2L * S3Bucket.MAX_OBJECT_BYTES, HeapPlan.OF_THIS_PROCESS.objectBytes()));
 
     /**
      * What a process of the store is told.

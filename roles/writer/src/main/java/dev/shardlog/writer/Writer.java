@@ -26,6 +26,7 @@ import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -249,7 +250,7 @@ public final class Writer {
         steering.steer(shards.all());
     }
 
-    /** Counts its tables, its cache and what is not durable yet. Those have limits of their own, so the gateway's requests give way. */
+    /** Counts its tables, its cache, the mappings and what is not durable yet. Those have limits of their own, so the gateway's requests give way. */
     public Writer countedIn(HeapPool pool) {
         inPool = pool.share(tuning.cacheBytes());
         return this;
@@ -290,7 +291,8 @@ public final class Writer {
         long unreleasedBytes = intake.heldBytes();
         // A failover can double the tables at once, and waits for no request.
         long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));
-        inPool.hold(tuning.cacheBytes() + tableBytes + unreleasedBytes + pacer.waitingBytes());
+        long mappingBytes = HeapPlan.bytesOfMetadata(metadata.state().values().size());
+        inPool.hold(tuning.cacheBytes() + tableBytes + mappingBytes + unreleasedBytes + pacer.waitingBytes());
         figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());

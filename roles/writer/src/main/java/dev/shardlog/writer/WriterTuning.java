@@ -1,6 +1,7 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.log.LogTuning;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.writer.intake.TableBudget;
 import java.time.Duration;
 
@@ -30,25 +31,18 @@ public record WriterTuning(
     /** With the room that a table leaves to grow. */
     private static final long KEY_HEAP_BYTES = 72;
 
-    /** The largest request and the rest of the node do not shrink with the heap. */
-    private static final long FIXED_HEAP_BYTES = 192 << 20;
+    public static final WriterTuning DEFAULT = of(new HeapPlan.Writer(HeapPlan.OF_THIS_PROCESS));
 
-    public static final WriterTuning DEFAULT = forHeap(Runtime.getRuntime().maxMemory());
-
-    public static WriterTuning forHeap(long heapBytes) {
+    public static WriterTuning of(HeapPlan.Writer plan) {
         return new WriterTuning(
                 LogTuning.DEFAULT,
                 Duration.ofNanos(500_000),
-                Math.min(96 << 20, heapBytes / 10),
-                Math.min(64 << 20, heapBytes / 16),
-                heapBytes / 4 / KEY_HEAP_BYTES,
-                tableBytes(heapBytes),
+                plan.unreleasedBytes(),
+                plan.cacheBytes(),
+                plan.keyBytes() / KEY_HEAP_BYTES,
+                plan.tableBytes(),
                 512 << 20,
                 Duration.ofSeconds(4));
-    }
-
-    private static long tableBytes(long heapBytes) {
-        return Math.clamp(heapBytes - FIXED_HEAP_BYTES, heapBytes / 4, heapBytes / 2);
     }
 
     public WriterTuning withCacheBytes(long bytes) {

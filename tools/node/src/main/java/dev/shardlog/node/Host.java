@@ -24,6 +24,7 @@ import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -80,6 +81,11 @@ public final class Host {
 
     public Network network() {
         return network;
+    }
+
+    /** Counts what {@link #network} has yet to send. Any thread may call. */
+    public void countIn(HeapPool pool) {
+        eventLoop.execute(() -> sockets.countIn(pool));
     }
 
     /** For calls that must not share connections with those of {@link #network}. It does not listen. */

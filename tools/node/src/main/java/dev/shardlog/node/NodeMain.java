@@ -3,7 +3,7 @@ package dev.shardlog.node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.roles.JvmHeap;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.runtime.HeapPlan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ public final class NodeMain {
                 throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
             }
             if (NodeConfig.servesHttp(config.role())) {
-                HeapPool.requireLeastHeap(JvmHeap.mostBytes());
+                HeapPlan.requireLeastHeap(JvmHeap.mostBytes());
             }
             try (Node _ = Node.start(config, file, NodeMain::halt, node -> stopOnSignal(node, file))) {
                 LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());

@@ -1,6 +1,7 @@
 package dev.shardlog.gateway.http;
 
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.HeapPlan;
 import java.util.regex.Pattern;
 
 /**
@@ -8,13 +9,14 @@ import java.util.regex.Pattern;
  * JavaScript's 5 MB, however small their actions. A small heap lowers both limits to those of other requests.
  */
 public final class BulkLimits {
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final int HEAP_BYTES_OF_ACTION = 1280;
     private static final Pattern URI = Pattern.compile("(/[^/?]+)?/_bulk/?(\\?.*)?");
 
-    public static final int BYTES = Math.clamp(HEAP_BYTES / 10, Limits.REQUEST_BYTES, 100 << 20);
+    public static final int BYTES =
+            Math.clamp(HeapPlan.OF_THIS_PROCESS.bulkBodyBytes(), Limits.REQUEST_BYTES, 100 << 20);
 
-    /** They take up to a quarter of the heap. */
-    public static final int ACTIONS = Math.clamp(HEAP_BYTES / 5120, Limits.REQUEST_WRITES, 250_000);
+    public static final int ACTIONS = Math.clamp(
+            HeapPlan.OF_THIS_PROCESS.bulkActionBytes() / HEAP_BYTES_OF_ACTION, Limits.REQUEST_WRITES, 250_000);
 
     private BulkLimits() {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -15,9 +16,9 @@ class StuckJobTest {
     private static final long BATCH = 4 << 20;
 
     private final World world = new World(1);
-    private final HeapPool pool = new HeapPool(HeapPool.capacityIn(HEAP));
+    private final HeapPool pool = new HeapPool(new HeapPlan(HEAP).poolBytes());
     private final JobMemory memory =
-            new JobMemory(world.start("gateway"), new SearchMemory(SearchMemory.shareOf(HEAP), pool));
+            new JobMemory(world.start("gateway"), new SearchMemory(new HeapPlan(HEAP).searchBytes(), pool));
 
     @Test
     void aJobWhoseStepsNeverEndHoldsUpNoOther() {
@@ -30,6 +31,6 @@ class StuckJobTest {
         world.runFor(Duration.ofSeconds(1));
 
         assertThat(other).isCompletedWithValue(Done.DONE);
-        assertThat(pool.freeBytes()).isGreaterThan(HeapPool.capacityIn(HEAP) / 2);
+        assertThat(pool.freeBytes()).isGreaterThan(new HeapPlan(HEAP).poolBytes() / 2);
     }
 }

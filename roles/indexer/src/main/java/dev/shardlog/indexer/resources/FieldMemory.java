@@ -5,6 +5,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.index.store.Width;
+import dev.shardlog.runtime.HeapPlan;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -32,13 +33,7 @@ public final class FieldMemory {
     private static final long BYTES_IN_BATCH = 5_000;
 
     /** A batch that takes of the spare room leaves so many times as much, so a narrower one fits after it. */
-    private static final long NARROWER = 8;
-
-    /** A value of the metadata, such as a field of a mapping, as it is stored and as it is decoded. */
-    private static final long BYTES_IN_METADATA = 400;
-
-    /** The heap that no budget has is enough for so many. */
-    private static final int FREE_IN_METADATA = 10_000;
+    private static final long NARROWER = HeapPlan.Indexer.NARROWER;
 
     /** So wide a batch fits any heap that an indexer starts with. */
     private static final long LEAST_WIDTH = 8_000;
@@ -57,14 +52,14 @@ public final class FieldMemory {
 
     /** Some is kept for a merge, since only a merge makes room. */
     public FieldMemory(long bytes) {
-        this.mergeBytes = bytes * 3 / 10;
+        this.mergeBytes = HeapPlan.Indexer.mergeBytesIn(bytes);
         this.segmentBytes = bytes - mergeBytes;
     }
 
     /** Mappings take of the segments' room while that is free, up to half of it. */
     public void noteMetadata(int values) {
         synchronized (comingFields) {
-            allMappingBytes = Math.max(0, BYTES_IN_METADATA * (values - FREE_IN_METADATA));
+            allMappingBytes = HeapPlan.bytesOfMetadata(values);
             mappingBytes = Math.min(wantedMappingBytes(), mappingBytes + Math.max(0, segmentBytes - takenBytes()));
         }
     }
@@ -85,7 +80,7 @@ public final class FieldMemory {
 
     /** What narrow batches may add to full segments. */
     private long spareBytes() {
-        return mergeBytes / 4;
+        return HeapPlan.Indexer.spareBytesBeside(mergeBytes);
     }
 
     /** The most that segments, mappings and a wide merge take together. */

@@ -6,6 +6,7 @@ import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.indexer.apply.RecentSources;
 import dev.shardlog.indexer.apply.Standing;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
@@ -36,12 +37,11 @@ public final class IndexerMemory {
     /** What changes and fields may have together. Neither is soon freed, and the rest has room for the largest request. */
     private static final double LASTING = 0.45;
 
-    /** Caches, changes and batches keep one part in this many. */
-    private static final int PART_KEPT = 16;
-
     private static final Duration WAIT_TO_REPORT = Duration.ofSeconds(10);
 
     private record Job(Part part, long bytes, Runnable start) {}
+
+    private record Cache(int weight, LongConsumer resize) {}
 
     private final Loop loop;
     private final IndexerTuning tuning;
@@ -53,6 +53,7 @@ public final class IndexerMemory {
     private final MemoryQueue packs;
     private final MemoryQueue replayedSlices;
     private final MemoryQueue replayedReads;
+    private final List<Cache> caches = new ArrayList<>();
     private final List<Part> parts = new ArrayList<>();
     private final Deque<Job> waiting = new ArrayDeque<>();
     private final Deque<Job> waitingMerges = new ArrayDeque<>();
@@ -69,7 +70,7 @@ public final class IndexerMemory {
     public IndexerMemory(Loop loop, IndexerTuning tuning, FieldMemory fields, RecentSources sources) {
         this.loop = loop;
         this.tuning = tuning;
-        this.leastBatchBytes = Math.min(4 << 20, tuning.poolBytes() / PART_KEPT);
+        this.leastBatchBytes = Math.min(4 << 20, tuning.poolBytes() / HeapPlan.PART_KEPT);
         this.pool = new HeapPool(tuning.poolBytes());
         this.fields = fields;
         this.sources = sources;
@@ -99,11 +100,26 @@ public final class IndexerMemory {
         return pool;
     }
 
-    /** Tells the caches their budget, on any thread. */
-    public void lendTo(LongConsumer caches) {
-        long least = tuning.cacheBytes() / PART_KEPT;
-        var _ = pool.share(least);
-        pool.lendTo(free -> caches.accept(least + Math.clamp(free, 0, tuning.cacheBytes() - least)));
+    /**
+     * Gives a share to something that can be evicted and made again, and tells it its budget whenever that changes, on any thread.
+     * All such caches divide {@link IndexerTuning#cacheBytes} by their weights, so one more takes nothing from other uses.
+     */
+    public void lendTo(int weight, LongConsumer resize) {
+        if (caches.isEmpty()) {
+            var _ = pool.share(leastCacheBytes());
+        }
+        caches.add(new Cache(weight, resize));
+        List<Cache> all = List.copyOf(caches);
+        int weights = all.stream().mapToInt(Cache::weight).sum();
+        long least = leastCacheBytes();
+        pool.lendTo(free -> {
+            long bytes = least + Math.clamp(free, 0, tuning.cacheBytes() - least);
+            all.forEach(cache -> cache.resize().accept(bytes * cache.weight() / weights));
+        });
+    }
+
+    private long leastCacheBytes() {
+        return tuning.cacheBytes() / HeapPlan.PART_KEPT;
     }
 
     /** Counts anew, sets the stores' budgets, and starts the jobs whose turn it is. Call it often. */
@@ -116,7 +132,8 @@ public final class IndexerMemory {
         keptForMergeBytes = Math.max(0, fields.bytesOfWidestMerge() - mergingBytes());
         // While the layout changes, the partitions' own budgets add up to more than the node's.
         long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
-        double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
+        double room = Math.max(
+                (double) tuning.changedBytes() / HeapPlan.PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
         scale = Math.min(1, room / wanted);
         long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
         parts.forEach(part -> part.store.jobs().limit(part.mostChangedBytes(), batchBytes));

@@ -1,7 +1,6 @@
 package dev.shardlog.indexer.resources;
 
-import dev.shardlog.query.model.SearchMemory;
-import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.runtime.HeapPlan;
 import java.time.Duration;
 import java.util.Map;
 
@@ -55,16 +54,17 @@ public record IndexerTuning(
 
     /** @param aimBytes the size that the collector tries to keep the heap under */
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
+        HeapPlan.Indexer plan = new HeapPlan.Indexer(new HeapPlan(heapBytes), aimBytes);
         return new IndexerTuning(
                 Duration.ofMillis(250),
-                Math.min(heapBytes / 24, 256 << 20),
-                aimBytes / 4,
+                plan.bufferBytes(),
+                plan.cacheBytes(),
                 Math.clamp(Math.ceilDiv(3 * cores, 4), 2, 16),
                 8 << 20,
-                SearchMemory.shareOf(heapBytes),
-                heapBytes * 7 / 10 - HeapPool.idleBytesIn(heapBytes),
-                heapBytes * 3 / 10,
-                HeapPool.capacityIn(heapBytes));
+                plan.common().searchBytes(),
+                plan.fieldBytes(),
+                plan.changedBytes(),
+                plan.common().poolBytes());
     }
 
     /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.MappingRooms;
 import dev.shardlog.indexer.Rig;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
@@ -76,7 +78,7 @@ class IndexerMemoryTest {
         IndexerTuning tuning = IndexerTuning.forMachine(heap, heap, 4);
         HeapPool shared = new HeapPool(tuning.poolBytes());
         long pagesOutcomesChangesAndSkipped = tuning.bufferBytes() * (3 + 2 + 2 + 2) / 4;
-        long unasked = HeapPool.idleBytesIn(heap) + pagesOutcomesChangesAndSkipped;
+        long unasked = new HeapPlan(heap).idleBytes() + pagesOutcomesChangesAndSkipped;
         long connections = Math.max(48 << 20, heap / 8) / 8;
         long floors = tuning.bufferBytes() / 4 + tuning.cacheBytes() / 16 + tuning.changedBytes() / 16 + connections;
 
@@ -103,15 +105,33 @@ class IndexerMemoryTest {
                 .isLessThan(heap);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {247, 256, 512, 1024})
+    void theMostMappingsFitASmallHeapBesideItsFields(long mebibytes) {
+        long heap = mebibytes << 20;
+        HeapPlan.Indexer plan = new HeapPlan.Indexer(new HeapPlan(heap), heap);
+        FieldMemory fields =
+                new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
+        rig.commit(
+                MappingRooms.announce(rig.state, "indexer-1", plan.mostValues()).orElseThrow());
+        long mostMapped = Capacity.of(rig.state).mostFields();
+
+        assertThat(plan.common().idleBytes() + 1_500 * fields.freeFields() + 400L * mostMapped)
+                .as("the most mappings beside full segments")
+                .isLessThan(heap);
+        assertThat(mostMapped).as("the limit keeps no field with values out").isGreaterThan(fields.freeFields());
+    }
+
+    /** Mappings cannot be refused to a node that joins, or that starts again with less. Its health says so. */
     @Test
-    @KnownBug(id = "crash-4", failsWith = "the most mappings beside full segments")
-    void theMostMappingsFitASmallHeapBesideItsFields() {
+    @KnownBug(id = "crash-4", failsWith = "the mappings of larger heaps beside full segments")
+    void mappingsThatLargerHeapsMadeFitASmallOne() {
         long heap = 256 << 20;
         FieldMemory fields =
                 new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
 
-        assertThat(HeapPool.idleBytesIn(heap) + 1_500 * fields.freeFields() + 400L * Capacity.MAX_FIELDS)
-                .as("the most mappings beside full segments")
+        assertThat(new HeapPlan(heap).idleBytes() + 1_500 * fields.freeFields() + 400L * Capacity.MAX_FIELDS)
+                .as("the mappings of larger heaps beside full segments")
                 .isLessThan(heap);
     }
 

@@ -42,6 +42,20 @@ class JobTurnsTest {
     }
 
     @Test
+    void cachesDivideOneShareByWeightAndShrinkTogether() {
+        IndexerTuning tuning = IndexerTuning.forMachine(HEAP, HEAP, 4);
+        IndexerMemory idle = new IndexerMemory(
+                node, tuning, new FieldMemory(tuning.fieldBytes()), new RecentSources(node, tuning.bufferBytes()));
+        long[] budgets = new long[2];
+        idle.lendTo(1, bytes -> budgets[0] = bytes);
+        idle.lendTo(3, bytes -> budgets[1] = bytes);
+        assertThat(budgets).containsExactly(HEAP / 16, 3 * HEAP / 16);
+
+        idle.pool().share(0).hold(HEAP);
+        assertThat(budgets).containsExactly(HEAP / 256, 3 * HEAP / 256);
+    }
+
+    @Test
     void largeJobsInAFullPoolRunOneAtATimeAndMergesGoFirst() {
         one.awaitTurn(List.of(LARGE), () -> started.add("refresh"));
         other.awaitTurn(List.of(LARGE), () -> started.add("other refresh"));

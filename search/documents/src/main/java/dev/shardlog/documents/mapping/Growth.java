@@ -22,6 +22,9 @@ public final class Growth {
 
     private static final int BYTES_PER_VALUE = 16;
 
+    /** So many of the largest commands that grow side by side would fill the cluster. */
+    private static final int SIDE_BY_SIDE = 25;
+
     private final ClusterState state;
     private final Capacity before;
     private final Map<String, Long> expected = new TreeMap<>();
@@ -168,8 +171,8 @@ public final class Growth {
     }
 
     void requireRoom() {
-        if (after().fields() > Math.max(Capacity.MAX_FIELDS, before.fields())) {
-            throw Failure.invalid(Shortages.Kind.FIELDS.reason());
+        if (after().fields() > Math.max(before.mostFields(), before.fields())) {
+            throw Failure.invalid(Shortages.ofFields(before.mostFields()));
         }
     }
 
@@ -186,7 +189,7 @@ public final class Growth {
     }
 
     public Capacity after() {
-        return new Capacity(before.indexes() + newIndexes, before.fields() + newWeight);
+        return new Capacity(before.indexes() + newIndexes, before.fields() + newWeight, before.mostFields());
     }
 
     /** Whether more should wait for another command. */
@@ -195,8 +198,8 @@ public final class Growth {
     }
 
     /** Declares that some writes of a shard found no room. */
-    public void refuse(Shortages.Kind kind, int shard, long from, long to) {
-        Shortages.declare(state, kind, shard, from, to, expected, writes);
+    public void refuse(Shortages.Kind kind, int shard, long from, long to, int rules) {
+        Shortages.declare(state, kind, shard, from, to, before.under(rules).mostFields(), expected, writes);
     }
 
     public boolean isEmpty() {
@@ -209,8 +212,9 @@ public final class Growth {
         }
         if (newWeight > 0) {
             writes.put(Mappings.TURN, new byte[0]);
+            expected.put(MappingRooms.KEY, state.versionOf(MappingRooms.KEY));
             // Far from the limit, indexes grow side by side.
-            if (after().isScarce()) {
+            if (after().isScarce() || newWeight > before.mostFields() / SIDE_BY_SIDE) {
                 expected.put(Mappings.TURN, state.versionOf(Mappings.TURN));
             }
         }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * fields/SCOPE/PATH     a {@link StoredField}, written once
  * fields/SCOPE/PATH.    empty; there once a dynamic number has had a value that is no long
  * fields/SCOPE/PATH..   a {@link StoredField} that takes its place, once it has been {@linkplain Field#restatedAs restated}
- * fields-turn           empty; rewritten with each new field of any index
+ * fields-turn           empty; rewritten with each new field of any index, and with the rooms
+ * mapping-rooms         {@link MappingRooms}
  * shortages/KIND/SHARD  {@link Shortages}
  * </pre>
  */
@@ -189,7 +190,7 @@ public final class Mappings {
         Mapping known = find(state, index);
         Growth growth = new Growth(state);
         if (known == null && growth.before().lacks(Shortages.Kind.INDEXES)) {
-            throw Failure.invalid(Shortages.Kind.INDEXES.reason());
+            throw Failure.invalid(Shortages.OF_INDEXES);
         }
         if (known == null) {
             growth.createEmpty(index).declare(wanted);

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.runtime.Wire;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stretches of one shard's log that came when the cluster had no room for more indexes, or for more fields.
@@ -24,25 +27,32 @@ public record Shortages(List<Stretch> stretches) {
 
     public static final Shortages EMPTY = new Shortages(List.of());
 
+    /** The reason of a refusal for lack of indexes. */
+    public static final String OF_INDEXES = "the cluster has " + Capacity.MAX_INDEXES + " indexes, which is the limit";
+
     private static final String PREFIX = "shortages/";
 
     /** Their names are stored. */
     public enum Kind {
         INDEXES,
-        FIELDS;
-
-        public String reason() {
-            return switch (this) {
-                case INDEXES -> "the cluster has " + Capacity.MAX_INDEXES + " indexes, which is the limit";
-                case FIELDS ->
-                    "the cluster's indexes would have more than " + Capacity.MAX_FIELDS
-                            + " fields together, which is the limit; delete an index";
-            };
-        }
+        FIELDS
     }
 
-    /** Positions {@code from} (included) to {@code to} (excluded), and the version of the metadata that they may use. */
-    public record Stretch(long from, long to, long asOf) {}
+    /**
+     * Positions {@code from} (included) to {@code to} (excluded), and the version of the metadata that they may use.
+     *
+     * @param mostFields the cluster's limit at that version; 0 before 0.7.0
+     */
+    public record Stretch(long from, long to, long asOf, long mostFields) {}
+
+    /** The reason of a refusal for lack of fields. */
+    static String ofFields(long mostFields) {
+        String over =
+                "the cluster's indexes would have more than " + mostFields + " fields together, which is the limit";
+        return mostFields < Capacity.MAX_FIELDS
+                ? over + " with its smallest writer or indexer; delete an index, or give that node a larger heap"
+                : over + "; delete an index";
+    }
 
     public static boolean anyIn(ClusterState state) {
         String first = state.values().ceilingKey(PREFIX);
@@ -56,12 +66,23 @@ public record Shortages(List<Stretch> stretches) {
 
     /** The version of the metadata that the write at this position may use, or {@link #NONE}. */
     public long asOf(long position) {
+        Stretch stretch = stretchAt(position);
+        return stretch == null ? NONE : stretch.asOf();
+    }
+
+    /** Why a write in a stretch gets no new field. It is the same whenever it is asked. */
+    public String whyNoFields(long position) {
+        long mostFields = requireNonNull(stretchAt(position)).mostFields();
+        return ofFields(mostFields == 0 ? Capacity.MAX_FIELDS : mostFields);
+    }
+
+    private @Nullable Stretch stretchAt(long position) {
         for (int i = stretches.size() - 1; i >= 0 && position < stretches.get(i).to(); i--) {
             if (position >= stretches.get(i).from()) {
-                return stretches.get(i).asOf();
+                return stretches.get(i);
             }
         }
-        return NONE;
+        return null;
     }
 
     /** Adds a stretch to a command, and forgets those that have left the log. Its shard has applied all before it. */
@@ -71,6 +92,7 @@ public record Shortages(List<Stretch> stretches) {
             int shard,
             long from,
             long to,
+            long mostFields,
             Map<String, Long> expected,
             Map<String, byte[]> writes) {
         List<Stretch> all = new ArrayList<>(of(state, kind, shard).stretches());
@@ -89,9 +111,11 @@ public record Shortages(List<Stretch> stretches) {
         // While nothing is added, the writes between two stretches could use no more than those in them.
         Stretch before = place == 0 ? null : all.get(place - 1);
         if (before != null && before.asOf() >= changedAt) {
-            all.set(place - 1, new Stretch(before.from(), Math.max(before.to(), end), before.asOf()));
+            all.set(
+                    place - 1,
+                    new Stretch(before.from(), Math.max(before.to(), end), before.asOf(), before.mostFields()));
         } else {
-            all.add(place, new Stretch(from, end, state.version()));
+            all.add(place, new Stretch(from, end, state.version(), mostFields));
         }
         expected.putAll(turns);
         expected.put(keyOf(kind, shard), state.versionOf(keyOf(kind, shard)));

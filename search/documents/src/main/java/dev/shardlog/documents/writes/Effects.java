@@ -283,7 +283,7 @@ public final class Effects {
             }
             long asOf = ofIndexes.asOf(turn.record().position());
             if (asOf != Shortages.NONE && !Mappings.existed(state, scope, asOf)) {
-                return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.INDEXES.reason());
+                return Outcome.refused(Outcome.Kind.REJECTED, Shortages.OF_INDEXES);
             }
             Mapping mapping = mappingOf(scope);
             if (mapping != null) {
@@ -369,7 +369,7 @@ public final class Effects {
                 }
             }
             if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
-                return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.FIELDS.reason());
+                return Outcome.refused(Outcome.Kind.REJECTED, ofFields.whyNoFields(position));
             }
             if (!edit.missing().isEmpty()) {
                 unmapped = edit.checked();
@@ -472,8 +472,12 @@ public final class Effects {
                     lacking.add(kind);
                 }
             }
-            lacking.forEach(kind ->
-                    all.refuse(kind, notes.shard(), from, records.getLast().position() + 1));
+            lacking.forEach(kind -> all.refuse(
+                    kind,
+                    notes.shard(),
+                    from,
+                    records.getLast().position() + 1,
+                    records.getFirst().rules()));
         }
 
         /** Whether a later write gives a whole document, whatever those before it do. */

@@ -204,7 +204,7 @@ public final class FieldClaims {
                                 index.counts,
                                 place,
                                 Mapping.MAX_FIELDS - mapping.fields().size() - missing.size()),
-                        ifOver(weights, place, Capacity.MAX_FIELDS - 1 - taken.fields() - weight))
+                        ifOver(weights, place, taken.mostFields() - 1 - taken.fields() - weight))
                 .filter(Objects::nonNull);
         return ifBefore(Stream.concat(rivals, others).min(Place::compareTo).orElse(null), place);
     }

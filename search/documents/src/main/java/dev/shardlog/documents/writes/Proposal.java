@@ -2,6 +2,7 @@ package dev.shardlog.documents.writes;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.Mapping;
@@ -59,26 +60,28 @@ final class Proposal {
         if (growth.isLarge()) {
             return null;
         }
+        int rules = write.record().rules();
         Growth.Index index = mapping != null ? growth.extend(mapping) : growth.opened(scope);
         if (index == null) {
             if (!growth.canCreate() || Names.whyNeverCreated(state, scope) != null) {
-                return ifLacking(Shortages.Kind.INDEXES);
+                return ifLacking(Shortages.Kind.INDEXES, rules);
             }
             index = growth.create(scope);
         }
         Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope))
                 ? Map.of()
-                : missing(index.mapping(), json, write.record().rules());
+                : missing(index.mapping(), json, rules);
         if (place == Place.UNSURE) {
             if (index.mapping().growsBy(missing)) {
                 undecided.add(scope);
             }
             return null;
         }
-        if (index.mapping().growsBy(missing) && growth.after().lacks(Shortages.Kind.FIELDS)) {
-            return ifLacking(Shortages.Kind.FIELDS);
+        Capacity taken = growth.after().under(rules);
+        if (index.mapping().growsBy(missing) && taken.lacks(Shortages.Kind.FIELDS)) {
+            return ifLacking(Shortages.Kind.FIELDS, rules);
         }
-        if (index.mapping().growsBy(missing) && !precedence.allows(write, index.mapping(), missing, growth.after())) {
+        if (index.mapping().growsBy(missing) && !precedence.allows(write, index.mapping(), missing, taken)) {
             return null;
         }
         for (Map.Entry<String, Field> field : missing.entrySet()) {
@@ -113,12 +116,12 @@ final class Proposal {
         }
     }
 
-    private Shortages.@Nullable Kind ifLacking(Shortages.Kind kind) {
-        return growth.before().lacks(kind) ? kind : null;
+    private Shortages.@Nullable Kind ifLacking(Shortages.Kind kind, int rules) {
+        return growth.before().under(rules).lacks(kind) ? kind : null;
     }
 
-    void refuse(Shortages.Kind kind, int shard, long from, long to) {
-        growth.refuse(kind, shard, from, to);
+    void refuse(Shortages.Kind kind, int shard, long from, long to, int rules) {
+        growth.refuse(kind, shard, from, to, rules);
     }
 
     boolean isLarge() {

@@ -13,6 +13,7 @@ import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.IndexTemplates;
 import dev.shardlog.documents.mapping.Shortages;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
@@ -124,10 +125,10 @@ class DeclarationsTest {
     void aWriteThatFoundNoRoomForItsFieldStaysRejectedOnceSuchFieldsAreIgnored() throws IOException {
         declare(shard, new Declaration(Map.of()));
         Growth shortage = new Growth(shard.state);
-        shortage.refuse(Shortages.Kind.FIELDS, 0, 0, 1);
+        shortage.refuse(Shortages.Kind.FIELDS, 0, 0, 1, LogRecord.LATEST_RULES);
         shard.state = shard.state.apply(shortage.command());
         declare(shard, Declaration.ofMappings(shard.mapping(), json("{'dynamic':false}")));
-        assertThat(put("{'a':1}").reason()).isEqualTo(Shortages.Kind.FIELDS.reason());
+        assertThat(put("{'a':1}").reason()).contains("more than 400000 fields");
         assertThat(put("{'a':1}").isRefusal()).isFalse();
     }
 

@@ -112,7 +112,7 @@ class EffectsTest {
     void aShortageMayBeDeclaredBehindAnother() {
         for (long from : List.of(100L, 60L)) {
             Growth growth = new Growth(shard.state);
-            growth.refuse(Shortages.Kind.FIELDS, 0, from, from + 50);
+            growth.refuse(Shortages.Kind.FIELDS, 0, from, from + 50, LogRecord.LATEST_RULES);
             shard.state = shard.state.apply(growth.command());
         }
         Shortages shortages = Shortages.of(shard.state, Shortages.Kind.FIELDS, 0);

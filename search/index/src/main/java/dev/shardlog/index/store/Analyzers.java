@@ -3,6 +3,7 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
-    private static final AnalyzerCache BUILT =
-            new AnalyzerCache(Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8));
+    private static final AnalyzerCache BUILT = new AnalyzerCache(HeapPlan.OF_THIS_PROCESS.analyzerBytes());
 
     private static final Analyzer STANDARD = new Analyzer() {
         @Override

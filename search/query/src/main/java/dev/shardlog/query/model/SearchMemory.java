@@ -1,6 +1,7 @@
 package dev.shardlog.query.model;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +36,7 @@ public final class SearchMemory {
     }
 
     public static SearchMemory ofThisHeap(HeapPool pool) {
-        return new SearchMemory(shareOf(Runtime.getRuntime().maxMemory()), pool);
+        return new SearchMemory(HeapPlan.OF_THIS_PROCESS.searchBytes(), pool);
     }
 
     /** What it shares with the rest of its process. */
@@ -46,10 +47,6 @@ public final class SearchMemory {
     /** What one request may reserve. */
     public long mostForOne() {
         return Math.min(MOST_FOR_ONE, totalBytes / 4 * 3);
-    }
-
-    public static long shareOf(long heapBytes) {
-        return heapBytes / 6;
     }
 
     /** About what a body takes once it is parsed. */

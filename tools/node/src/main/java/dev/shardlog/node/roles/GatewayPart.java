@@ -13,6 +13,7 @@ final class GatewayPart {
     /** Listens only once its code is loaded. Until then a client is refused at once, and tries another node. */
     static void start(Node node, WarmUp warmUp, HeapPool heap) {
         Host host = node.newHost("http");
+        host.countIn(heap);
         Gateway gateway = host.build(() -> Gateway.connect(
                 host.loop(),
                 host.network(),

@@ -16,6 +16,7 @@ import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.HeapPlan;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
@@ -56,7 +57,8 @@ final class IndexerRole {
 
     static void start(Node node, Host host) {
         VECTOR_LOG.setLevel(Level.SEVERE);
-        Runtime jvm = Runtime.getRuntime();
+        HeapPlan.Indexer plan = new HeapPlan.Indexer(HeapPlan.OF_THIS_PROCESS, JvmHeap.aimBytes());
+        plan.requireFit();
         CompletableFuture<Done> warm = new CompletableFuture<>();
         RecoverableBucket bucket = host.build(() -> {
             CheckedBucket checked = checkedBucket(host);
@@ -72,7 +74,7 @@ final class IndexerRole {
                         host.loop(),
                         host.network(),
                         host.metadata(),
-                        bucket.presence(),
+                        MappingRoom.keep(host.loop(), host.metadata(), bucket.presence(), plan),
                         LogSource.of(
                                 host.loop(),
                                 host.network(),
@@ -82,8 +84,12 @@ final class IndexerRole {
                                         host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
                         bucket,
                         IndexFolders.under(node.folder()),
-                        IndexerTuning.forMachine(jvm.maxMemory(), JvmHeap.aimBytes(), jvm.availableProcessors()))
+                        IndexerTuning.forMachine(
+                                plan.common().heapBytes(),
+                                plan.aimBytes(),
+                                Runtime.getRuntime().availableProcessors()))
                 .holdBackUntil(warm));
+        host.countIn(indexer.heap());
         WarmUp warmUp = new WarmUp(Role.INDEXER);
         GatewayPart.start(node, warmUp, indexer.heap());
         warmUp.compileCode();

@@ -16,6 +16,7 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.spare.SparePacker;
+import dev.shardlog.runtime.HeapPlan;
 import java.util.concurrent.CompletableFuture;
 
 /** An object-log service. A third of its heap holds blocks, which leaves room for their copies in transit. */
@@ -57,7 +58,7 @@ final class ObjectLogRole {
                     bucket,
                     new BackendRegistry(metadata, backend),
                     bucket.presence(),
-                    ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
+                    ObjectTuning.DEFAULT.withMemory(HeapPlan.OF_THIS_PROCESS.objectBytes()));
             if (backend.equals(ClusterOptions.OBJECTS)) {
                 service.keepSpareOf(
                         new BrokersLog(

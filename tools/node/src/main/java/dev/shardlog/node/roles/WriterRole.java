@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
@@ -13,14 +14,17 @@ final class WriterRole {
     private WriterRole() {}
 
     static void start(Node node, Host host) {
-        HeapPool heap = new HeapPool(HeapPool.capacityIn(Runtime.getRuntime().maxMemory()));
+        HeapPlan.Writer plan = new HeapPlan.Writer(HeapPlan.OF_THIS_PROCESS);
+        plan.requireFit();
+        HeapPool heap = new HeapPool(plan.common().poolBytes());
+        host.countIn(heap);
         WarmUp warmUp = new WarmUp(Role.WRITER);
         GatewayPart.start(node, warmUp, heap);
         Writer writer = host.build(() -> new Writer(
                         host.loop(),
                         host.network(),
                         host.metadata(),
-                        host.presence(),
+                        MappingRoom.keep(host.loop(), host.metadata(), host.presence(), plan),
                         new Backends(host),
                         host.witness(),
                         WriterTuning.DEFAULT)

@@ -9,6 +9,7 @@ import dev.shardlog.host.HttpServer.Call;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.HeapPlan;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +84,7 @@ public final class WarmUp implements AutoCloseable {
     /** Goes on in the background until the code is hot, or real requests have come to do that. Then it closes this. */
     public void finish(BooleanSupplier hasRequests) {
         Thread.ofPlatform().name("warm-up-end").daemon().start(() -> {
-            if (Boolean.getBoolean(GOES_ON) && Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_SEQUEL) {
+            if (Boolean.getBoolean(GOES_ON) && HeapPlan.OF_THIS_PROCESS.heapBytes() >= LEAST_HEAP_FOR_SEQUEL) {
                 repeat(LONGEST_SEQUEL, hasRequests);
             }
             close();
