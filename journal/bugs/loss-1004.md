@@ -13,3 +13,5 @@ The other actions and options were compared with `_bulk`. `update`, `delete`, `v
 **Cost.** An indexer keeps a create's whole outcome. Other rows are as before.
 
 **Test.** `LoaderTest`. On real processes, a file of 200,000 creates had just its 10 repeated ids rejected.
+
+**Checked by** a tester, a model, on real processes. A `create` replaced nothing after an `index` or a `create` in the same file, or with its id from `--id-field` or from the document. `--dry-run` does not see that an id is taken, which the manual now says.

@@ -14,7 +14,7 @@
 
 | Choice | Taken | Why not the other |
 |---|---|---|
-| Gets hide from every token, or only from read tokens | Every token, with `?whole_source` | It is OpenSearch's answer, and one request means one thing |
+| Gets hide from every token, or only from read tokens | Only from read tokens | It is OpenSearch's answer and was tried first, but [a document that was written back lost them](loss-1130.md) |
 | The log, feed and exports leave fields out, or refuse | Refuse, page by page | A mirror or a backup would lack them and not know |
 | A deleted index | Its name is marked for good | Its records outlast its mapping, and do not tell their generation |
 | `_reindex` into an index that hides less | Refused unless `whole_source` says which | Copying shows them, and leaving them out loses what 0.6.0 copied |
@@ -25,3 +25,5 @@
 **What is left.** An index that was deleted before 0.7.0 has no mark, so its records are closed only while its mapping is kept for restores. Indexed values can be searched and aggregated, as in OpenSearch.
 
 **Test.** `HiddenFieldsTest`.
+
+**Checked by** a tester, a model, on real processes. A read token got no hidden value from 21 kinds of get and search, with wildcard patterns, dotted names, `copy_to` and two levels of `nested`. Its waiting reads of the log and the feed got 403 for writes through an alias, and to an index that a template was just making. Restores and marks after `recover` were not tried.

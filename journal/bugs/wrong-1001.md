@@ -6,7 +6,7 @@
 
 **Cause.** A wrong guess, that `size` in the body is an old name of `max_docs`. It is the size of a batch.
 
-**Fix.** Both act as in OpenSearch. A script then listed the names that a parser allows and its file never reads, and about 120 requests with such options went to both servers.
+**Fix.** Both act as in OpenSearch, but [a deletion with `size` alone is refused](loss-1130.md). A script then listed the names that a parser allows and its file never reads, and about 120 requests with such options went to both servers.
 
 | Now | Options |
 |---|---|
@@ -16,3 +16,5 @@
 | Still taken, where OpenSearch gives less | A phrase suggester's `shard_size` below its `size` |
 
 **Tests.** `WritesByQueryTest`, `OddOptionsTest`.
+
+**Checked by** a tester, a model, on real processes. 22 sets of options went to `_update_by_query` and `_delete_by_query` on both servers. Where both took one, the same documents were left, except that with `slices` OpenSearch rounds `max_docs` down.

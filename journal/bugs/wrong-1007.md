@@ -11,3 +11,5 @@
 **Ruled out,** by reading and by those runs: ties at the last bucket, orders by key or rising count, `missing`, `min_doc_count`, sought values that a part lacks, and two facets in doubt at once. With `min_doc_count: 0` within a bucket, only the parts that have the bucket list their unused terms, as in OpenSearch; the manual says so.
 
 **Cost.** None. **Test.** `RecountTest`.
+
+**Checked by** a tester, a model, on real processes. 1,607 random searches with `terms` up to three deep, over four partitions on two indexers, all kept within their stated bounds.

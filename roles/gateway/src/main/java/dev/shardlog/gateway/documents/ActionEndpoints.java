@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
@@ -21,8 +20,6 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.messages.Bugs;
-import dev.shardlog.query.model.SourceFilter;
-import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -304,8 +301,7 @@ public final class ActionEndpoints {
                                                             .layout()
                                                             .replicasOf(0)
                                                             .size(),
-                                            refresh.isEmpty() || refresh.equals("true"),
-                                            shownIn(metadata.state()));
+                                            refresh.isEmpty() || refresh.equals("true"));
                                     request.items().forEach(item -> item.unrefreshed = !confirmed);
                                     return call.offload()
                                             .run(
@@ -313,13 +309,6 @@ public final class ActionEndpoints {
                                                             * request.items().size(),
                                                     () -> render.apply(request.items(), context));
                                 })));
-    }
-
-    private BiFunction<String, byte[], byte[]> shownIn(ClusterState state) {
-        return (index, source) -> new SourceFiltering()
-                .apply(
-                        SourceFilter.shownBy(documents.access.mappings.find(state, Names.presentScope(state, index))),
-                        source);
     }
 
     /** Returns whether every later search is sure to reflect the request's writes. */

@@ -57,6 +57,11 @@ record ByQuery(
         if (verb == Action.Verb.DELETE && !body.has("query") && !call.query().containsKey("q")) {
             throw Action.invalid("query is missing");
         }
+        if (verb == Action.Verb.DELETE && body.has("size") && !body.has("max_docs")) {
+            // Whoever means it as a limit would lose every match.
+            throw Failure.invalid(
+                    "[size] is not supported without [max_docs]; use [max_docs] to limit a deletion, or [scroll_size] for its batches");
+        }
         long most = Json.count(body, "max_docs", Integer.MAX_VALUE);
         // As in OpenSearch, [size] is that of a batch, and an update writes back only what [_source] keeps.
         ObjectNode search = body.deepCopy()

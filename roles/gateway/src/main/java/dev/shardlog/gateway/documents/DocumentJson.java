@@ -16,7 +16,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +36,8 @@ final class DocumentJson {
      *
      * @param copies how many replicas a shard has
      * @param forced whether the request had {@code refresh=true}
-     * @param shown what an index lets an answer show of a source
      */
-    record Context(int copies, boolean forced, BiFunction<String, byte[], byte[]> shown) {}
+    record Context(int copies, boolean forced) {}
 
     private DocumentJson() {}
 
@@ -128,7 +126,7 @@ final class DocumentJson {
             putSeqNo(outcome.seqNo(), item.term, out);
             out.writeBooleanProperty("found", true);
             if (outcome.detail().length > 0) {
-                putSource(context.shown().apply(item.index, outcome.detail()), out);
+                putSource(outcome.detail(), out);
             } else {
                 out.writePOJOProperty("error", SOURCE_LEFT_OUT);
             }

@@ -115,9 +115,11 @@ public final class GetEndpoints {
         });
     }
 
+    /** A caller that may write could put the document back, and would erase the fields that it was not shown. */
     private static boolean asksForWhole(ApiCall call) {
-        boolean whole = call.flag(HitDetails.WHOLE_SOURCE, false);
-        if (whole && !HiddenFields.areOpenTo(call.caller())) {
+        boolean open = HiddenFields.areOpenTo(call.caller());
+        boolean whole = call.flag(HitDetails.WHOLE_SOURCE, open);
+        if (whole && !open) {
             throw HiddenFields.refusal("'" + HitDetails.WHOLE_SOURCE + "'");
         }
         return whole;

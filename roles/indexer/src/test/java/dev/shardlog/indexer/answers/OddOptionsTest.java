@@ -59,6 +59,22 @@ class OddOptionsTest {
                 .isEqualTo("<em>oak</em> desk");
     }
 
+    /** The manual lists these among the differences from OpenSearch. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        'query_string':{'query':'A4 paper usb*','fields':['title']} | usb stick  | 1
+        'match_phrase':{'title':'x wi-fi'}                          | wi-fi      | 1
+        'match_phrase':{'title':'wifi u A4'}                        | wifi A4    | 0
+        'match_phrase':{'title':'wifi u A4'}                        | wifi u A4  | 1
+        """)
+    void aDroppedWordLeavesItsGapAndTakesNoOtherClauseWithIt(String query, String title, int hits) {
+        rig.append(Write.upsert("shop", "2", "{\"title\":\"" + title + "\"}"));
+        rig.refresh("shop");
+
+        assertThat(search("{'query':{" + query + "}}").at("/hits/total/value").intValue())
+                .isEqualTo(hits);
+    }
+
     @Test
     void aPhrasesSeparatorIsThatOfItsShinglesAndNotOfTheAnswer() {
         assertThat(search(

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A token that may only read never gets what a mapping's {@code _source} hides. */
@@ -89,7 +90,9 @@ class HiddenFieldsTest {
                         + "}")) {
             assertHides(reader, request);
         }
-        assertHides(editor, "POST /shop/_update/1?_source=true {'doc':{'cost':1}}");
+        assertHides(editor, "GET /shop/_doc/1?whole_source=false");
+        assertThat(ask(reader, "POST /shop/_update/1?_source=true {'doc':{}}").status())
+                .isEqualTo(403);
         assertThat(ask(editor, "PUT /shop/_mapping {'_source':{'enabled':true}}")
                         .status())
                 .isEqualTo(400);
@@ -104,6 +107,19 @@ class HiddenFieldsTest {
                         .at("/responses/0/status")
                         .intValue())
                 .isEqualTo(403);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        GET /shop/_doc/1                                     | /_source
+        GET /shop/_source/1                                  | ``
+        POST /shop/_mget {'ids':['1']}                       | /docs/0/_source
+        POST /shop/_update/1?_source=true {'doc':{'cost':1}} | /get/_source
+        """)
+    void aWriterThatPutsBackWhatItGotKeepsThem(String request, String source) {
+        fill(EXCLUDES);
+        must("PUT /shop/_doc/1", ask(editor, request).json().at(source).toString());
+        assertNeedsWrite("GET /shop/_doc/1?whole_source");
     }
 
     /** With several partitions, a source that the first round has left out is fetched by a get. */

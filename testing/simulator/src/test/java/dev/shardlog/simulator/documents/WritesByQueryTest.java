@@ -94,7 +94,16 @@ class WritesByQueryTest {
         assertThat(updated.get("updated").intValue()).isEqualTo(PRODUCTS);
         assertThat(updated.get("batches").intValue()).isEqualTo(PRODUCTS / 100);
         assertThat(ask("GET /shop/_source/p1", "")).isEmpty();
-        assertThat(ask("POST /shop/_delete_by_query", "{'size':100,'query':{'match_all':{}}}")
+    }
+
+    @Test
+    void aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing() {
+        String body = "{'size':100,'query':{'match_all':{}}}";
+        Http.Answer answer = world.await(send("writer-1", "POST /shop/_delete_by_query?refresh", body));
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.json().at("/error/reason").asString()).contains("[size]", "[max_docs]");
+
+        assertThat(ask("POST /shop/_delete_by_query?max_docs=" + 2 * PRODUCTS, body)
                         .get("deleted")
                         .intValue())
                 .isEqualTo(PRODUCTS);
