@@ -12,6 +12,7 @@ More than three stores placed keys without regard to zones ([loss-1005](bugs/los
 **Why zones may be learned, and may change.** All holders but one always include two of the three neighbours. So a write and a read meet whatever each takes the guests to be.
 
 **The trap.** A holder that lacks a key below its horizon testifies that it was deleted, and a new guest lacks them all. So the inventory records the placement under which its horizon was reached, and a guest testifies only under that one.
+A horizon that rises under another placement [voids that record](bugs/loss-1120.md).
 The same record says when two empty disks of one zone can have held no last copy.
 
 **Disk.** With (a, b, c, a), the stores in b and c hold every key under any placement in three zones. So guests add nothing to the fullest disk.

@@ -348,7 +348,17 @@ final class AntiEntropy {
             }
             return replica.raiseHorizon(
                     without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? reach : peersHorizon(),
-                    without == NOBODY ? placement.digest() : local.placement());
+                    placementCovered());
+        }
+
+        /**
+         * Only a whole pass vouches for new guests' keys. Any other raises the horizon past keys that this node was a guest
+         * for under the recorded placement, and has not been sent. Zones can change back, so that record must go.
+         */
+        private int placementCovered() {
+            return without == NOBODY || local.placement() == placement.digest()
+                    ? placement.digest()
+                    : Placement.ZONELESS;
         }
 
         /** Each key here has another holder that was compared, and that one has all there is below its horizon. */

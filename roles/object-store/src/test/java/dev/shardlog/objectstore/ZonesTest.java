@@ -3,6 +3,7 @@ package dev.shardlog.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.bucket.Holders;
+import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +81,26 @@ class ZonesTest {
         store.world.await(store.delete(0, KEYS));
         store.settle();
         assertThat(KEYS).allMatch(key -> store.copies(key) == 0);
+    }
+
+    @Test
+    void aFormerGuestDeniesNothingWhenAZoneIsChangedBack() {
+        SimStore store = filled("abca");
+        store.world.await(store.delete(0, KEYS));
+        var neverCatchesUp = store.world
+                .wires()
+                .drop(message -> message.request() instanceof StoreScan scan && scan.recoveringRun() != 0);
+        store.zones[3] = "d";
+        store.restart(3, store.disk(3));
+        store.world.runFor(Duration.ofSeconds(10));
+        store.hosts[3].kill();
+        neverCatchesUp.lift();
+        KEYS.subList(9, 18).forEach(key -> store.world.await(store.put(0, key, 10)));
+        store.world.runFor(Duration.ofMinutes(2));
+
+        store.zones[3] = "a";
+        store.powerCycle();
+        assertHoldsTheSecondHalf(store);
     }
 
     @ParameterizedTest
