@@ -12,3 +12,5 @@ The neighbours do not change, so stored objects are found, and the first compari
 **Cost.** A fourth or fifth copy of such keys: 3.5 on average for four stores in three zones, and none for six that take the zones in turn. While a zone with two stores is down, the store still waits.
 
 **Tests.** `ZonesTest`, and `ChaosTest.everyHistoryIsLinearizableWhenKeysHaveGuests`.
+
+**Tried since** by a tester, a model, on real processes. Four, five, six and seven stores of 0.6.0 were upgraded under load, and each lost two zones' disks in turn just after a store elsewhere had been dead. No read was wrong. Changing a zone and changing it back gave [loss-1120](loss-1120.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None for requests.
 
-**Test.** `ZonesTest.aFormerGuestDeniesNothingWhenAZoneIsChangedBack`.
+**Test.** `ZonesTest.aFormerGuestDeniesNothingWhenAZoneIsChangedBack`. On real processes, the same steps lost nothing with the fix, or with the zone left alone.

@@ -16,3 +16,5 @@ A file at or below any horizon that is left, or older than an entry of its key, 
 **Cost.** A needless wait takes four things at once: the file of a deleted object is still there, both its headers are damaged, no horizon covers it, and two stores have restarted. Health names the file, and deleting it ends the wait.
 
 **Tests.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndLostRoots`, with one to three lost roots. `ChaosTest` demands that every run with rotting disks ends whole, and it does.
+
+A tester, a model, read the fix and its changed test, and found no fault. It was not tried on real processes.

@@ -16,3 +16,5 @@ One of those is looked into four times a second, and all at a start, in case a d
 **Not covered.** Receipts are replaced by a rename onto their name, just after a look at what bears it. A swap between those two calls was not tried.
 
 **Tests.** `HousekeepingTest.aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept`, whose disk now also swaps just before a truncation, and `freedFilesAreUsedAgain`.
+
+**Tried since** by a tester, a model, on real processes. Brokers were killed eight times under load, twice all three at once, and four times just as their empty files changed. A trailing consumer read all 40,960 records. No kill fell between a rename and its truncation, and the swap at the last instant was only read.

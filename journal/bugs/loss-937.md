@@ -14,3 +14,5 @@ If both were rewritten before that disk's first start, it and its configuration 
 **A wrong guess.** loss-19 said that every store's list had to change at once. One is enough.
 
 **Test.** `ProcessListTest.aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone`.
+
+A tester, a model, read the fix and its changed test, and upgraded real stores of 0.6.0, which had no mark. The shortened list was not tried on real processes.

@@ -18,3 +18,5 @@
 Nor may it go by the shard's [idle time](../idle-time.md): an heir can miss a late record of that, and then logs writes that still need the note. It would take a record in the log, or a hash in place of the id, which restores need. Neither was built.
 
 **Tests.** `ErasureTest`, `SegmentErasureTest`, `HousekeepingTest.aFewDeadBlocksAmongManyLivingOnesLeaveTheDisk` and `EffectsTest.rejectionsThatTheLogHasLeftBehindLeaveTheirPage`. `ErasureTest.theIdOfTheLastDeletionLeavesAnIdleShard` is expected to fail.
+
+**Tried since** by a tester, a model, once on real processes, with an index of 0.6.0, a retention of 2 minutes and a load that ended after 3 minutes. Five restores, and indexers that started with empty disks, gave the right documents, counts and sums. Words that were deleted before and after the upgrade were in no data folder 269 s after the last deletion.
