@@ -144,6 +144,17 @@ In an overdrawn pool a caller may have 4 MiB of answers waiting, and in one that
 
 **Tests.** `HeapPlanTest`, `SmallHeapsTest`, `BacklogCeilingTest`, and `IndexerMemoryTest.theMostMappingsFitASmallHeapBesideItsFields`, which now takes the limit from the metadata.
 
+**On real processes.** A writer and an indexer of 256 MiB took 50,000 Lucene fields with values, and then mappings until those were refused at 102,187 fields. Both lived, with 64 and 92 MB in use.
+The indexer set its wide indexes aside, as it does when mappings have taken of their room. The same load was not run without the fix.
+
+## A merge that was planned too wide
+
+**How it showed.** After an unrelated change of the order of events, seed 8 of `everyKindOfLoadAtOnceFitsTheHeapAndGetsDone` held 18.0 MB against its limit of 17.8.
+
+**Cause.** A merge of 1,308 fields was planned while 1,509 fitted, and waited for its turn. Meanwhile an earlier merge's input stayed, which left room for 1,201. After a second the merge began all the same.
+
+**Fix.** A waiting merge that has become too wide is withdrawn, and planned again. All 24 seeds pass, with the same limit and load.
+
 ## Open
 
 - **By arithmetic.** A small node that joins, or restarts, in a cluster that already maps more than its plan allows still gets all the mappings. Health says so. Refusing to start would keep stored data closed.

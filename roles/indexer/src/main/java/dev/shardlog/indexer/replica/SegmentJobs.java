@@ -289,12 +289,28 @@ public final class SegmentJobs {
             return;
         }
         SegmentJob job = due.job();
+        if (!due.inverts() && fields.dropIfTooWide(job)) {
+            withdraw(job, worker);
+            return;
+        }
         if (!fields.beginMerge(job, due.viewed(), refusals < PATIENT_REFUSALS / 3)) {
             int inARow = around.fields().isMerging() ? 0 : refusals + 1;
             around.loop().schedule(ROOM_RETRY, () -> merge(due, worker, inARow));
             return;
         }
         memory.awaitMerge(job, () -> runMerge(due, worker));
+    }
+
+    private void withdraw(SegmentJob merge, Worker worker) {
+        replica.onApplyWorker(
+                () -> {
+                    store.jobs().withdraw(merge);
+                    return worker;
+                },
+                idle -> {
+                    idleMergeWorkers.push(idle);
+                    planMerges();
+                });
     }
 
     private void runMerge(Due due, Worker worker) {

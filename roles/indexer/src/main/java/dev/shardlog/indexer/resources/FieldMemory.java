@@ -35,6 +35,9 @@ public final class FieldMemory {
     /** A batch that takes of the spare room leaves so many times as much, so a narrower one fits after it. */
     private static final long NARROWER = HeapPlan.Indexer.NARROWER;
 
+    /** Each small segment narrows the limit on merges, so one that is planned may pass it by one part in this many. */
+    private static final long PART_TOO_WIDE = 32;
+
     /** So wide a batch fits any heap that an indexer starts with. */
     private static final long LEAST_WIDTH = 8_000;
 
@@ -330,6 +333,16 @@ public final class FieldMemory {
             }
             mergingBytes += fits ? bytesOfMerge(job) : 0;
             return fits;
+        }
+
+        /** Forgets a merge that has not begun, if the node has filled so much since that it would now be planned narrower. */
+        public boolean dropIfTooWide(SegmentJob merge) {
+            long most = mostFieldsInMergeNow();
+            boolean tooWide = merge.fields() > most + most / PART_TOO_WIDE;
+            if (tooWide) {
+                waitingMerges.remove(merge);
+            }
+            return tooWide;
         }
 
         public boolean hasWaitingMerge() {

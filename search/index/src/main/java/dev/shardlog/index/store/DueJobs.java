@@ -152,6 +152,12 @@ public final class DueJobs {
         return planner.merge(inputs, purpose, store.acquire(), store.byShard(store.searchable()));
     }
 
+    /** Takes back a merge that has not begun, so that its segments can be chosen again. */
+    public void withdraw(SegmentJob merge) throws IOException {
+        requireNonNull(merge.withdrawal()).run();
+        compact = false;
+    }
+
     /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */
     public boolean isOverdueForRelief() {
         return shown.changedBytes() >= shown.mostChangedBytes() * 0.96;

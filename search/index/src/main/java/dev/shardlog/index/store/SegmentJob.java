@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The building of one segment, for any thread. The store counts on its result being {@linkplain IndexStore#install installed},
@@ -17,12 +19,22 @@ import org.apache.lucene.util.IOSupplier;
  * @param fields about how many Lucene fields it will have in memory
  * @param heapBytes about the most that the words and values which it indexes take meanwhile
  * @param fieldsByIndex the parts of {@code fields} that it can do {@link #without}
+ * @param withdrawal for {@link DueJobs#withdraw}; only a merge has one
  */
 public record SegmentJob(
         long fields,
         long heapBytes,
         Map<String, Width> fieldsByIndex,
-        IOFunction<Set<String>, StoredSegment> buildWithout) {
+        IOFunction<Set<String>, StoredSegment> buildWithout,
+        @Nullable IORunnable withdrawal) {
+    public SegmentJob(
+            long fields,
+            long heapBytes,
+            Map<String, Width> fieldsByIndex,
+            IOFunction<Set<String>, StoredSegment> buildWithout) {
+        this(fields, heapBytes, fieldsByIndex, buildWithout, null);
+    }
+
     /** Gives the caller one reference to the segment. */
     public IOSupplier<StoredSegment> build() {
         return () -> buildWithout.apply(Set.of());

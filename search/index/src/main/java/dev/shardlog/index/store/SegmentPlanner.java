@@ -195,11 +195,20 @@ final class SegmentPlanner {
         long fields = Math.min(
                 rules.mostFields(),
                 inputs.stream().mapToLong(input -> input.stored.fields()).sum());
-        return new SegmentJob(fields, 0, Map.of(), none -> {
-            try (view) {
-                return builder.merge(id, parts, searchable, purpose == Purpose.ERASE);
-            }
-        });
+        return new SegmentJob(
+                fields,
+                0,
+                Map.of(),
+                none -> {
+                    try (view) {
+                        return builder.merge(id, parts, searchable, purpose == Purpose.ERASE);
+                    }
+                },
+                () -> {
+                    merges.remove(id);
+                    inputs.forEach(input -> input.merging = false);
+                    view.close();
+                });
     }
 
     int reliefsRunning() {
