@@ -34,6 +34,7 @@ The first plan recorded the inode too. It added nothing, and some network file s
 ## How it works
 
 A member records the birth time of its lock file (`FolderStamp`). Nothing writes to that file, so the time is steady even where Java gives the last write's in its place.
+There, a copy that keeps that time, as `cp -a` does, passes for the original; this was only read, not run.
 A leader on a copy marks the `ArchiveDoubt`, and no node gives up on a marked one. The member stamps its folder anew only once the store has made a change, so a restart in between forgets nothing.
 A missing or damaged stamp shows no copy, since a power loss in an outage of the bucket must not stop the brokers. So backups of 0.6.0 and earlier pass too.
 

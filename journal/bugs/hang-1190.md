@@ -1,6 +1,6 @@
 # hang-1190: a new broker whose lists are both damaged counts as emptied
 
-**Fixed.** **Found by** seed 293 of the simulator, once other changes had moved its events. Not tried on real processes.
+**Fixed.** **Found by** seed 293 of the simulator, once other changes had moved its events. A tester (a model) read the fix and found no fault. Not tried on real processes.
 
 **How it showed.** A broker joined, lost power a second later, and had both lists of receipts damaged. Another broker was wiped. Two shards waited for ever for a block that no broker had ever held.
 

@@ -63,7 +63,10 @@ It always heeds the recorded tails, because a broker can answer a seal before th
 
 **Fix.** [Each witness compares its own notes with the chains](../witnesses.md#a-witness-that-comes-late). Health, `history` and `recover` name the positions. The write stays lost.
 
-**Test.** `LateWitnessTest`, on both backends.
+**Test.** `LateWitnessTest`, on both backends. With the report taken out, its five cases that expect one failed.
+
+**On real processes** (a tester, a model; one run each). A writer that returned named the one lost position on brokers, and `accept-loss` made health green.
+No alarm came in 12,056 writes under pauses, kills of some and of all nodes, two switches and `recover`, nor after an upgrade from 0.6.0. Cut links were not tried.
 
 ## Left
 

@@ -47,7 +47,8 @@ A node that has tried for 7 s lifts the doubt without an answer. The comparison 
 
 ## Backups that raised no doubt
 
-`ColdStartTest` has each, and each failed first. A model found them by reading.
+A model found them by reading, and `ColdStartTest` has each. The tests of the elected member and of the stamp were not seen to fail before their fixes.
+A tester (a model) later took out each of those two fixes, and the writer's. Each one's tests then failed, as a write or a shard was taken.
 
 | The backup | Cause | Fix |
 |---|---|---|
@@ -63,6 +64,9 @@ Counting needs none: any majority that committed a command shares a member with 
 
 **Cost.** When two of three members restart together, writers and indexers join only after the comparison, as they did when all three had. A rolling restart still needs no bucket.
 
+**On real processes** (the same tester, one run each). A moved cluster started by itself. A copied backup took no write while the bucket was away, and was stopped once it answered.
+With no bucket, writes went on 13 s after an upgrade from 0.6.0, and 11 s after two members and the writer were killed, the start of the processes included. The cut-off member and writer ran only in the simulator.
+
 ## Left
 
 Each has a test in `ColdStartTest` that is expected to fail.
@@ -71,4 +75,14 @@ Each has a test in `ColdStartTest` that is expected to fail.
 |---|---|---|
 | Every disk and the bucket go back together, as with bundled stores, or nothing was archived after the backup | `aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` | No fix exists. Each byte that any node can read is what a power loss or a move at the time of the backup would have left, and after those the cluster must go on by itself |
 | The bucket is away for the start's first 7 s, and the leader's folder does not show as a copy, as with a volume's snapshot | `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` | No fix exists. Nothing differs from a power loss in an outage of the bucket, and there writes must go on |
-| The backup is from before any service or indexer had ever joined | `aBackupFromBeforeAnyNodeHadJoinedTakesNoWrite` | It equals a new cluster. A fix exists, and was not built: each new cluster's writers would wait for nodes that have never run. The archive stops such a cluster once it is compared |
+| The backup is from before any service or indexer had ever joined | `aBackupFromBeforeAnyNodeHadJoinedTakesNoWrite` | It equals a new cluster, as do the folders that `init` wrote. A fix exists, and is not taken (below). The archive stops such a cluster once it is compared |
+
+The fix is to doubt a state that no service or indexer has joined. It has two lines: `canBeSettled` accepts such a state, and `noteLoss` lifts nothing while nobody is named. Both forms passed that test.
+
+| Doubt it | Outcome |
+|---|---|
+| Always | 41 of the metadata's 134 quick tests failed. Its rigs have no service |
+| If the settings expect a service | Those 134 passed, and so did the first 63 of the simulator's tests of durability. No other test was run to its end |
+
+The second form is the one to build, but it is not whole. A new cluster would take no write until a service or an indexer runs, and health would name nobody to start or to declare lost.
+It also moves the first events of every simulated cluster, so each test that depends on its seed needs a new look. The runbook forbids restoring a folder from `init`'s files.
