@@ -8,7 +8,7 @@ Rules were judged by a list of what harms, so each new wording was a loss ([loss
 | Harmful | A rule expires them, or moves them to a class that is known to be cold | No | Yes | No |
 | Unclear | A rule has an unknown action, class or condition | No | Yes | Yes |
 | Withheld | A final refusal, or an answer that is no configuration | No | No | Yes |
-| Not yet read | No answer, or a passing error | No | No | No |
+| Not yet read | No answer, or a passing error | No | No | After eight in a row ([hang-1150](bugs/hang-1150.md)) |
 
 A harmless verdict stands for ten minutes without another answer, so that one stray error stops no write. A harmful one stands until it is replaced.
 

@@ -23,6 +23,9 @@ final class LifecycleRules {
 
     private static final String WAY_OUT = "; if no rule can take the cluster's objects, set 'lifecycle_checked: true'";
 
+    /** After so many passing errors in a row, the store counts as one that does not show its rules. */
+    private static final int MOST_ERRORS = 8;
+
     private static final Duration REREAD_PERIOD = Duration.ofSeconds(5);
 
     /** @param bytes the object has at least so many */
@@ -40,6 +43,8 @@ final class LifecycleRules {
 
     /** When the store last showed its rules, if it has. */
     private OptionalLong readAtNs = OptionalLong.empty();
+
+    private int errorsInARow;
 
     /**
      * @param areChecked whether an operator answers for the rules that cannot be read or understood
@@ -79,8 +84,11 @@ final class LifecycleRules {
     /** The last verdict stands while the store gives no other, but for a while only if it found no harm. Call it on the loop. */
     CompletableFuture<Done> learn(CompletableFuture<RuleVerdict> asked) {
         return asked.handle((verdict, silence) -> {
-            if (silence != null) {
-                miss(Failure.of(silence).getMessage());
+            errorsInARow = silence == null ? 0 : Math.min(errorsInARow + 1, MOST_ERRORS);
+            if (errorsInARow == MOST_ERRORS && areChecked) {
+                accept(configured);
+            } else if (silence != null) {
+                miss(Failure.of(silence).getMessage() + (errorsInARow == MOST_ERRORS ? WAY_OUT : ""));
             } else if (!(verdict instanceof RuleVerdict.Withheld withheld)) {
                 accept(verdict);
             } else if (areChecked) {

@@ -19,13 +19,15 @@ import software.amazon.awssdk.utils.BinaryUtils;
 
 /** Asks a bucket for its lifecycle rules. No answer about an object names one that will move it to cold storage. */
 record S3Lifecycle(S3Calls store, String bucket, String root) {
-    /** It fails if the store may answer the next time. */
+    /** It fails if the store may answer the next time. A whole configuration counts even if the SDK cannot parse a value in it. */
     CompletableFuture<RuleVerdict> ask() {
         Verbatim answer = new Verbatim();
         return store.call(s3 -> s3.getBucketLifecycleConfiguration(request ->
                                 request.bucket(bucket).overrideConfiguration(sdk -> sdk.addPlugin(answer::attach)))
                         .thenApply(rules -> Optional.<RuleVerdict>empty())
-                        .exceptionallyCompose(error -> judgeRefusal(S3Errors.unwrap(error))))
+                        .exceptionallyCompose(error -> answer.configuration().isPresent()
+                                ? completedFuture(Optional.empty())
+                                : judgeRefusal(S3Errors.unwrap(error))))
                 .thenCompose(refusal ->
                         refusal.map(CompletableFuture::completedFuture).orElseGet(() -> judge(answer)));
     }
@@ -41,8 +43,7 @@ record S3Lifecycle(S3Calls store, String bucket, String root) {
     }
 
     private CompletableFuture<RuleVerdict> judge(Verbatim answer) {
-        Optional<XmlElement> configuration = XmlElement.parse(answer.body.toByteArray())
-                .filter(document -> document.name().endsWith("LifecycleConfiguration"));
+        Optional<XmlElement> configuration = answer.configuration();
         if (configuration.isEmpty()) {
             return completedFuture(new RuleVerdict.Withheld("the store answered with something else"));
         }
@@ -67,6 +68,11 @@ record S3Lifecycle(S3Calls store, String bucket, String root) {
     private static final class Verbatim implements ExecutionInterceptor {
         private final ByteArrayOutputStream body = new ByteArrayOutputStream();
         private volatile String server = "";
+
+        Optional<XmlElement> configuration() {
+            return XmlElement.parse(body.toByteArray())
+                    .filter(document -> document.name().endsWith("LifecycleConfiguration"));
+        }
 
         void attach(SdkServiceClientConfiguration.Builder client) {
             client.overrideConfiguration(client.overrideConfiguration().toBuilder()

@@ -24,10 +24,21 @@ final class LifecycleRulesTest extends MockStore {
         return await(any -> client.learnRules().thenApply(done -> client.expiryProblem()));
     }
 
-    private Optional<String> problemOnceChecked() {
+    private S3Bucket checkedClient() {
         BucketConfig checked =
                 new BucketConfig(config.endpoints(), config.region(), config.name(), config.keys(), null, true, null);
-        try (S3Bucket client = new S3Bucket(loop, checked, "c")) {
+        return new S3Bucket(loop, checked, "c");
+    }
+
+    private Optional<String> problemAfterManyQuestions(Bucket client) {
+        for (int question = 0; question < 20; question++) {
+            problemOf(client);
+        }
+        return problemOf(client);
+    }
+
+    private Optional<String> problemOnceChecked() {
+        try (S3Bucket client = checkedClient()) {
             return problemOf(client);
         }
     }
@@ -42,6 +53,7 @@ final class LifecycleRulesTest extends MockStore {
                 TO + "IA" + CLASS + TO + "ColdArchive" + CLASS,
                 "<Expiration><CreatedBeforeDate>2040-01-01T00:00:00.000Z</CreatedBeforeDate></Expiration>",
                 "<Expiration><Days>0</Days></Expiration>",
+                "<Expiration><Date>2030-01-01</Date></Expiration>",
                 "<AllVersionsExpiration><Days>1</Days></AllVersionsExpiration>",
                 "<Filter><Tag><Key/><Value/></Tag><And><Prefix/></And></Filter>" + EXPIRES,
                 "<Filter><Not><Prefix>c/log/</Prefix></Not></Filter>" + EXPIRES,
@@ -76,6 +88,8 @@ final class LifecycleRulesTest extends MockStore {
                 "<Filter><ObjectSizeGreaterThan>1073741824</ObjectSizeGreaterThan></Filter>" + EXPIRES,
                 "<Filter><And><Prefix>c/</Prefix><ObjectSizeGreaterThan>67108864</ObjectSizeGreaterThan></And></Filter>"
                         + EXPIRES,
+                "<Filter><Prefix>tmp/</Prefix></Filter><Expiration><Date>2030-01-01</Date></Expiration>",
+                "<Expiration><Days/><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>",
                 "<Prefix/><Tag><Key>a</Key><Value>b</Value></Tag>" + EXPIRES,
                 "<Filter><Not><Prefix>c/</Prefix></Not></Filter>" + EXPIRES,
                 "<Filter/><AbortIncompleteMultipartUpload><DaysAfterInitiation>7</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
@@ -129,6 +143,20 @@ final class LifecycleRulesTest extends MockStore {
         assertThat(problemOf(bucket)).isEmpty();
         answers = request -> refusal(status, code);
         assertThat(problemOf(bucket)).as("soon after an answer").isEmpty();
+    }
+
+    @Test
+    void anOperatorAnswersForAStoreThatKeepsFailingTheQuestion() {
+        answers = request -> refusal(500, "InternalError");
+        assertThat(problemAfterManyQuestions(bucket)).isPresent();
+        try (S3Bucket client = checkedClient()) {
+            assertThat(problemAfterManyQuestions(client)).isEmpty();
+
+            answer(Map.of(), configuration(EXPIRES));
+            assertThat(problemOf(client)).isPresent();
+            answers = request -> refusal(500, "InternalError");
+            assertThat(problemAfterManyQuestions(client)).as("a known rule").isPresent();
+        }
     }
 
     @Test
