@@ -30,8 +30,23 @@ final class Awakening {
         this.pausedNs = loop.pausedNs();
     }
 
-    /** Call it now and then, so that short stalls do not add up to a sleep. */
-    void notice() {
+    /**
+     * Call it now and then, so that short stalls do not add up to a sleep, and so that an idle node has its news before the metadata
+     * next fails.
+     */
+    void tend() {
+        notice();
+        int asOf = sleeps;
+        if (sleepsSettled < asOf) {
+            loop.detach(use.record().catchUp().thenRun(() -> settle(asOf)));
+        }
+    }
+
+    private void settle(int asOf) {
+        sleepsSettled = Math.max(sleepsSettled, asOf);
+    }
+
+    private void notice() {
         long nowNs = loop.pausedNs();
         sleeps += nowNs - pausedNs >= SLEEP.toNanos() ? 1 : 0;
         pausedNs = nowNs;
@@ -55,7 +70,7 @@ final class Awakening {
                             "this node has slept, and has not heard since which bucket the cluster uses");
                 })
                 .thenCompose(done -> {
-                    sleepsSettled = Math.max(sleepsSettled, asOf);
+                    settle(asOf);
                     return requireNews(key);
                 });
     }

@@ -334,7 +334,7 @@ public final class CheckedBucket implements Bucket {
     private void scheduleRound(Duration pause) {
         nextRound = loop.schedule(pause, () -> {
             nextRound = null;
-            awakening.notice();
+            awakening.tend();
             look = verifyLabel();
             finishRound();
         });

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.simulator.Scene;
+import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
@@ -88,6 +89,24 @@ class LiveCopyTest {
         sleepers.forEach(name -> scene.cluster.node(name).resume());
 
         assertNoWriteIsAcknowledged(sleepers.getFirst());
+    }
+
+    @Test
+    void aSleepLongBeforeAnOutageOfTheMetadataHoldsUpNoWrite() {
+        Scene lone = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
+        lone.call(0).await();
+        lone.runMillis(120_000);
+        lone.cluster.node("object-log-1").pause();
+        lone.runMillis(2500);
+        lone.cluster.node("object-log-1").resume();
+        lone.runMillis(20_000);
+        lone.cluster
+                .names(Role.METADATA)
+                .forEach(member -> lone.cluster.node(member).kill());
+
+        var write = lone.call(0).attempt(Duration.ofSeconds(10));
+        lone.until("the write ends", write::isDone);
+        assertThat(write).isCompleted();
     }
 
     /** To them, the metadata and the other service are down, and writes must then go on. */
