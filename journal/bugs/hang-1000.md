@@ -9,3 +9,5 @@
 **Fix.** `RuleReader` knows the conditions that no object of a cluster meets: sizes of over 64 MiB, tags, other prefixes, old versions and custom times. That value of the header names no rule, and the bucket's configuration decides. It costs nothing.
 
 **Tests.** `LifecycleRulesTest.aHarmlessRuleIsNoObjection` and `aDirectoryBucketsHeaderNamesNoRule`. The tester's two cases failed before, and pass.
+
+**Tried again.** A tester, a model, set a rule for delete markers and old versions on MinIO under load, and the log stayed on objects.

@@ -14,3 +14,5 @@ Keys without `s3:DeleteObjectVersion` delete as before, and health names the rig
 **Cost.** One HEAD for each deleted object, only in such a bucket. Markers that are there already stay: a lifecycle rule with `ExpiredObjectDeleteMarker` removes them, and counts as harmless.
 
 **Tests.** `SuspendedVersioningTest`. The tester's case failed before, and passes.
+
+**Tried again.** A tester, a model, suspended versioning on MinIO under load. Health turned green, and the markers numbered 86 before and after 45 s of writes and cleanup.

@@ -11,3 +11,5 @@
 **Cost.** A sound cluster with narrow keys needs one of those two before its upgrade. That is why 0.6.0 left this open.
 
 **Test.** `LifecycleRulesTest.rulesThatHaveNotBeenReadAreUnknown`, which replaces `HiddenLifecycleTest`. No store with cold storage was tried.
+
+**Tried again.** A tester, a model, upgraded a cluster of 0.6.0 on a mock that answered 403, then 501 and a bare 404. Its shard fell back, all 200 writes stayed readable, health named the way out, and `lifecycle_checked` brought the shard back.

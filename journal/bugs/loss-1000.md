@@ -11,3 +11,5 @@
 **Cost.** One more request at a node's start. Health says `will delete` of an unclear rule too, and then names the doubt.
 
 **Tests.** `LifecycleRulesTest`. The tester's three cases on real processes failed before, and pass. No provider but MinIO was tried.
+
+**Tried again.** A tester, a model, read `RuleReader` against more wordings and found no harmful one that passes. Two answers on real processes showed [hang-1150](hang-1150.md).

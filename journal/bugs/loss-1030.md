@@ -11,3 +11,5 @@
 **A wrong guess.** I first blamed the bucket's new marks, which did have a flaw under late listings ([loss-858](loss-858.md)).
 
 **Test.** `SparePacksTest.unlistedPacksOfASegmentThatTheMetadataLostComeBackAfterRestarts`, which now also asks a run that has yet to hear from the metadata.
+
+**Tried again.** A tester, a model, ran one `recover` on real processes, which lost nothing, but not with late listings.

@@ -17,3 +17,5 @@ Writers then leave its backend, with their idle shards too, and the coordinator 
 
 **Tests.** In `BrokerRetentionTest`: `noShardFallsBackToABucketWithALifecycleRule`, `aShardThatWasOrderedToObjectsTakesNoWriteUnderALifecycleRule` and `theLogIsSavedFromALifecycleRuleAndReturnsOnceThatIsRemoved`.
 The second now kills the brokers, since its write would otherwise be rightly acknowledged there.
+
+**Tried again.** A tester, a model, added an expiring rule on MinIO under load. The shard left, its history was drained, it returned 12 s after the rule's removal, and all 456 writes were in the log.

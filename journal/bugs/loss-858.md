@@ -22,3 +22,5 @@ A mark before each confirmation was tried, as a label: writes then need the meta
 A pause that the monotonic clock does not count, as of a suspended machine, is the same case. Comparing the buckets' addresses could narrow it, and was not built: one bucket has many, and two can have one in turn. `move-bucket` has no such gap, since it fences the old bucket.
 
 **Tests.** `LiveCopyTest`. `norDoesOneThatLacksOnlyTheLastSecondOfALoad` and `norDoesOneThatWasCutOff` are expected to fail.
+
+**Tried again.** A tester, a model, ran the sleepers' case three times, and it passed. Under load on a mock, a slow, late-listing and full store, `move-bucket` and `recover` lost none of 465 writes. A pause of an idle service showed [hang-1151](hang-1151.md).
