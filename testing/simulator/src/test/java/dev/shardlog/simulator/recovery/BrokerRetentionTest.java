@@ -423,11 +423,6 @@ final class BrokerRetentionTest {
         }
         assertThat(scene.verify()).isGreaterThan(200);
         awaitFreed(scene);
-        // A broker keeps a few dead blocks in a file that is mostly live, so the segments that are still open must end
-        // too.
-        scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
-        scene.cluster.awaitGreen();
-        scene.runMillis(10_000);
         assertThat(isOnADisk(scene)).isFalse();
     }
 
