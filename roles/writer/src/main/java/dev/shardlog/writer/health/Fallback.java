@@ -57,6 +57,12 @@ public final class Fallback {
     /** About how many ticks the usual wait covers. A brownout is left long before it has become usual. */
     private static final int MEMORY_TICKS = 100;
 
+    /** On busy cores, a probe of a cold path may take longer by this many times the allowance for hiccups. */
+    private static final int COLD_PROBE_FACTOR = 4;
+
+    /** Such a path has this many times the allowance to warm up, before its slow probes are held against it. */
+    private static final int WARM_UP_FACTOR = 25;
+
     private final Loop loop;
     private final Timings timings;
     private final Metadata metadata;
@@ -148,12 +154,13 @@ public final class Fallback {
         Suspicion suspicion = suspicionOf(backend);
         long silentMicros = MICROSECONDS.convert(suspicion.silence());
         boolean isSilent = suspicion.silence().compareTo(PROBE_GAP.plus(longestProbeOf(backend))) >= 0;
+        long failedMicros = Math.max(
+                MICROSECONDS.convert(suspicion.failedWait()),
+                standingOf(backend) == Standing.SUSPECT ? silentMicros : 0);
         return new Evidence.Doubt(
                 true,
                 isSilent ? silentMicros : 0,
-                Math.max(
-                        MICROSECONDS.convert(suspicion.failedWait()),
-                        standingOf(backend) == Standing.SUSPECT ? silentMicros : 0),
+                suspicion.hasLasted(allowanceFor(backend).multipliedBy(WARM_UP_FACTOR)) ? failedMicros : 0,
                 MICROSECONDS.convert(staysOn(backend).waitedInVain()));
     }
 
@@ -250,6 +257,8 @@ public final class Fallback {
         contacts.progressed(backend);
         if (health.trusts(backend)) {
             staysOn(backend).confirmed();
+        } else {
+            suspicionOf(backend).answered();
         }
     }
 
@@ -279,7 +288,11 @@ public final class Fallback {
                 ? stalled.compareTo(limit) >= 0
                 : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
                         && !contacts.reaches(backend);
-        if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
+        if (stalled.compareTo(timings.backendSilence()) >= 0) {
+            // This shard could not leave, so its writes wait for a guard, and their wait counts towards its verdict.
+            // The gap is left over for the round of appends that ends a mere stall.
+            suspect(backend, "has stopped answering", stalled.minus(PROBE_GAP));
+        } else if (isDead && hasRefuge(backend, Standing.PROBATION)) {
             suspect(backend, "has stopped answering");
         } else if (isLate
                 && progress.oldestWait().compareTo(timings.lateAppend()) >= 0
@@ -311,7 +324,7 @@ public final class Fallback {
     }
 
     private Duration longestProbeOf(String backend) {
-        return timings.backendSilence().plus(allowanceFor(backend));
+        return timings.backendSilence().plus(allowanceFor(backend).multipliedBy(COLD_PROBE_FACTOR));
     }
 
     private boolean hasRefuge(String from, Standing worst) {
@@ -323,9 +336,13 @@ public final class Fallback {
     }
 
     private void suspect(String backend, String why) {
+        suspect(backend, why, Duration.ZERO);
+    }
+
+    private void suspect(String backend, String why, Duration silence) {
         if (health.trusts(backend)) {
             LOG.warn("backend '{}' {}; shards leave it if another one answers", backend, why);
-            suspicions.put(backend, new Suspicion(loop, slowWaitOn(backend)));
+            suspicions.put(backend, new Suspicion(loop, slowWaitOn(backend), silence));
             staysOn(backend).ended(slowWaitOn(backend));
         }
         health.suspect(backend, why);

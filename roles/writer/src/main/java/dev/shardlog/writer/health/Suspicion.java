@@ -20,12 +20,15 @@ final class Suspicion {
 
     private int doubt = 2 * SLOW_WEIGHT;
 
-    /** @param leftAt the wait at which the shards leave */
-    Suspicion(Loop loop, Duration leftAt) {
+    /**
+     * @param leftAt the wait at which the shards leave
+     * @param silence for how long the backend counts as silent already
+     */
+    Suspicion(Loop loop, Duration leftAt, Duration silence) {
         this.loop = loop;
         this.sinceNs = loop.awakeNs();
         this.leftAt = leftAt;
-        this.answeredNs = sinceNs;
+        this.answeredNs = sinceNs - silence.toNanos();
         this.failedWait = leftAt;
     }
 
@@ -37,18 +40,27 @@ final class Suspicion {
         boolean isInTime = took.compareTo(limit) < 0;
         doubt = isInTime ? Math.max(0, doubt - 1) : Math.min(MOST_DOUBT, doubt + SLOW_WEIGHT);
         boolean passes = isInTime && (doubt <= SLOW_WEIGHT || took.compareTo(limit.dividedBy(2)) <= 0);
-        answeredNs = loop.awakeNs();
+        answered();
         failedWait = passes ? Duration.ZERO : took;
         return passes;
     }
 
-    /** For how long no probe has been answered. */
+    /** Notes an answer, to a probe or to a shard that is still there. */
+    void answered() {
+        answeredNs = loop.awakeNs();
+    }
+
+    boolean hasLasted(Duration period) {
+        return loop.hasBeenAwake(sinceNs, period);
+    }
+
+    /** For how long nothing has been answered. */
     Duration silence() {
         return Duration.ofNanos(loop.awakeNs() - answeredNs);
     }
 
     /** The wait that speaks against the backend now, or zero. The one that shards left for does so for a whole period. */
     Duration failedWait() {
-        return failedWait.isZero() && !loop.hasBeenAwake(sinceNs, Traffic.PERIOD) ? leftAt : failedWait;
+        return failedWait.isZero() && !hasLasted(Traffic.PERIOD) ? leftAt : failedWait;
     }
 }

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A switch and its guard tell a bad backend from nodes that are short of CPU, and from a writer's own queue. */
@@ -179,6 +180,40 @@ class CrowdedSwitchTest {
         scene.runMillis(5000);
         orderGuarded(scene, OBJECTS);
         assertFinishes(scene);
+    }
+
+    /** The probes of the first are slow for long, and the second answers none at first. */
+    @ParameterizedTest
+    @CsvSource({"2000, 0, 15000", "100, 7000, 0"})
+    void aTargetThatIsSlowToWarmUpOnFullCoresIsNotRolledBack(int putMillis, int silentMillis, int slowMillis) {
+        Scene scene = switchToAStarvedStore(putMillis);
+        SimBucket.Rule silence = scene.cluster.bucket().hold(call -> true);
+        scene.runMillis(silentMillis);
+        silence.lift();
+        scene.runMillis(slowMillis);
+        scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        assertFinishes(scene);
+    }
+
+    @Test
+    void oneThatStaysSlowIs() {
+        Scene scene = switchToAStarvedStore(2000);
+        scene.runMillis(40_000);
+        assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
+    private static Scene switchToAStarvedStore(int putMillis) {
+        Scene scene = new Scene(1, ONE_OF_EACH, BROKERS);
+        load(scene);
+        starve(scene, "object-log-1", () -> true);
+        scene.runMillis(10_000);
+        SimBucket.Speed usual = SimBucket.Speed.S3;
+        scene.cluster
+                .bucket()
+                .setSpeed(new SimBucket.Speed(
+                        new SimBucket.Latency(putMillis, putMillis + 1), usual.get(), usual.list(), 0));
+        orderGuarded(scene, OBJECTS);
+        return scene;
     }
 
     @Test

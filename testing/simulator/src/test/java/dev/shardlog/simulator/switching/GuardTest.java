@@ -102,6 +102,17 @@ class GuardTest {
         assertThat(plan().reason()).contains("objects stopped answering");
     }
 
+    /** Writes wait for this rollback, so it comes as soon as the silence is longer than a stall. */
+    @ParameterizedTest
+    @EnumSource(names = {"BUCKET", "SERVICE"})
+    void aDeadTargetThatShardsCannotLeaveIsRolledBackAfterThreeSeconds(Fault fault) {
+        scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
+        switchUnderLoad();
+        begin(fault);
+        scene.runMillis(3300);
+        assertThat(plan().phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
     /** Half of the probes of the first are in time. */
     @ParameterizedTest
     @CsvSource({"520, 1200", "900, 1000"})
