@@ -41,6 +41,20 @@ If the source does no better, the plan waits, and health says so. These constant
 ## Cost
 
 Shards leave a bad target exactly as before. The rollback comes later: about 3 s after a target dies, and about 5 s into a brownout, where a bucket's fault took 1 to 2 s.
-Where fallback is excluded, writes wait for that too. A stall and a death cannot be told apart sooner.
+Where fallback is excluded, writes wait for that too, since a stall and a death cannot be told apart sooner. On real processes, one run for each figure:
 
-On full cores a target that is merely slow mostly holds the plan, but [a cold one can still be rolled back](bugs/hang-860.md). A write costs nothing more.
+| Seconds to the rollback, with fallback excluded | 0.6.0 | Silence counted from the suspicion | From the stall |
+|---|---|---|---|
+| A dead service | 1.9, 2.9 | 4.8 | 3.2 |
+| Dead brokers | 2.3 | | 3.2 |
+| Every put takes 2.2 s | 2.8 | 4.7 | 6.2 |
+
+The last row rose, since a target that answers writes no longer counts as silent. No write of it waited longer than before. A verdict after 2.5 s of a stall was tried, and rolled back simulated stalls of 2.1 s.
+
+A write costs nothing more.
+
+## A cold target on full cores
+
+Beside five hogs a core, a cold store's probes took 1.5 to 3 s, and warm brokers took 0.4 s, so the comparison blamed the store. Knocks showed the cause: its allowance for hiccups was at its most, 1 s.
+So that allowance now buys time: four times as much for a probe, 25 times before slow probes count, and six times for stays in vain. It buys none where fallback is excluded: that was tried, and writes to a dead target waited 7.8 s.
+The factors are fitted to a few runs. A target that stays bad is still rolled back.

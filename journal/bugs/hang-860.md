@@ -14,4 +14,4 @@
 
 **Tests.** `GuardTest.oneStallRollsNothingBack`, and `PacerTest`.
 
-**What remains.** On real processes beside five CPU hogs a core, 3 of 22 switches were still rolled back, for probes that were slow or unanswered. Each was among the first two of a cold cluster, and no client failed. The likely cause is a cold path that looks dead. No fix was tried, and no test in the repository shows it.
+**On full cores.** A tester, a model, saw both of two cold clusters rolled back beside five CPU hogs a core. [Such a target now gets time to warm up](../guard-that-compares.md#a-cold-target-on-full-cores), as `CrowdedSwitchTest` checks. That time is bounded, so cores that are fuller still can cause a rollback. On real processes, a service's stall of 2 s with fallback excluded rolled nothing back.

@@ -57,11 +57,14 @@ public final class Fallback {
     /** About how many ticks the usual wait covers. A brownout is left long before it has become usual. */
     private static final int MEMORY_TICKS = 100;
 
-    /** On busy cores, a probe of a cold path may take longer by this many times the allowance for hiccups. */
-    private static final int COLD_PROBE_FACTOR = 4;
+    /** On busy cores, a probe of a cold path may take longer still, by this many times the allowance for hiccups. */
+    private static final int COLD_PROBE_FACTOR = 3;
 
     /** Such a path has this many times the allowance to warm up, before its slow probes are held against it. */
     private static final int WARM_UP_FACTOR = 25;
+
+    /** Probes do not warm all of it, so shards may wait on it in vain for this many times the allowance. */
+    private static final int COLD_STAYS_FACTOR = 6;
 
     private final Loop loop;
     private final Timings timings;
@@ -160,8 +163,9 @@ public final class Fallback {
         return new Evidence.Doubt(
                 true,
                 isSilent ? silentMicros : 0,
-                suspicion.hasLasted(allowanceFor(backend).multipliedBy(WARM_UP_FACTOR)) ? failedMicros : 0,
-                MICROSECONDS.convert(staysOn(backend).waitedInVain()));
+                suspicion.hasLasted(patienceWith(backend).multipliedBy(WARM_UP_FACTOR)) ? failedMicros : 0,
+                MICROSECONDS.convert(
+                        staysOn(backend).waitedInVain(patienceWith(backend).multipliedBy(COLD_STAYS_FACTOR))));
     }
 
     /** By how much busy cores, here or at the backend's servers, have lately held up calls. A trial can fall between two such stalls. */
@@ -324,7 +328,17 @@ public final class Fallback {
     }
 
     private Duration longestProbeOf(String backend) {
-        return timings.backendSilence().plus(allowanceFor(backend).multipliedBy(COLD_PROBE_FACTOR));
+        return timings.backendSilence()
+                .plus(allowanceFor(backend))
+                .plus(patienceWith(backend).multipliedBy(COLD_PROBE_FACTOR));
+    }
+
+    /** The allowance for hiccups, unless shards have nowhere else to go, so that writes would pay for it. */
+    private Duration patienceWith(String backend) {
+        return metadata.state().backends().values().stream()
+                        .anyMatch(other -> !other.name().equals(backend) && mayFallBackTo(other))
+                ? allowanceFor(backend)
+                : Duration.ZERO;
     }
 
     private boolean hasRefuge(String from, Standing worst) {

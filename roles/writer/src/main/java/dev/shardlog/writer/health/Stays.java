@@ -37,8 +37,8 @@ final class Stays {
         isUseful = false;
     }
 
-    /** The sum of the waits that ended the latest stays, if several in a row were in vain. Otherwise zero. */
-    Duration waitedInVain() {
-        return inVain >= LEAST_IN_VAIN ? waited : Duration.ZERO;
+    /** The sum of the waits that ended the latest stays, if several in a row were in vain and it is {@code least} or more. Otherwise zero. */
+    Duration waitedInVain(Duration least) {
+        return inVain >= LEAST_IN_VAIN && waited.compareTo(least) >= 0 ? waited : Duration.ZERO;
     }
 }

@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.AppendBlocks;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Traffic;
@@ -199,6 +200,28 @@ class CrowdedSwitchTest {
     void oneThatStaysSlowIs() {
         Scene scene = switchToAStarvedStore(2000);
         scene.runMillis(40_000);
+        assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
+    @Test
+    void twoStaysInVainOnFullCoresRollNothingBack() {
+        Scene scene = switchToAStarvedStore(100);
+        for (int stay = 0; stay < 2; stay++) {
+            scene.until("the arrival", () -> scene.shard(0).backend().equals(OBJECTS));
+            SimBucket.Rule stall = scene.cluster.bucket().hold(call -> true);
+            scene.until("the fallback", () -> scene.shard(0).backend().equals(BROKERS));
+            stall.lift();
+        }
+        assertFinishes(scene);
+    }
+
+    @Test
+    void writesThatCannotFallBackDoNotWaitForAWarmUp() {
+        Scene scene = switchToAStarvedStore(100);
+        scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.awaitSettled(OBJECTS);
+        scene.cluster.bucket().hold(call -> true);
+        scene.runMillis(5000);
         assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
     }
 
