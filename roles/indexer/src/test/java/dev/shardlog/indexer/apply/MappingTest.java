@@ -8,8 +8,6 @@ import dev.shardlog.indexer.Rig;
 import dev.shardlog.protocol.Write;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,13 +39,15 @@ class MappingTest {
         }
     }
 
+    /** The type, and the shard, of the earliest write change with the seed. */
     @Test
-    void shardsThatRaceToTypeAFieldAllAcceptTheWinner() {
-        Set<String> winners = new TreeSet<>();
+    void shardsThatRaceToTypeAFieldAllAcceptTheEarliestWrite() {
         for (int seed = 0; seed < 8; seed++) {
             Rig rig = new Rig(seed, 8, 4).startAll();
             List<String> values = List.of("7", "true", "{\"x\":1}");
-            for (int i = 0; i < 30; i++) {
+            for (int sent = 0; sent < 30; sent++) {
+                int i = (seed + sent) % 30;
+                rig.nowMicros++;
                 rig.append(Write.upsert("shop", "id-" + i, "{\"v\":" + values.get(i % 3) + "}"));
             }
             rig.refresh("shop");
@@ -55,17 +55,16 @@ class MappingTest {
             String type = rig.await(rig.indexes.mapping("shop"))
                     .at("/shop/mappings/properties/v/type")
                     .asString("object");
-            winners.add(type);
+            assertThat(type).isEqualTo(List.of("long", "boolean", "object").get(seed % 3));
             for (int i = 0; i < 30; i++) {
                 assertThat(rig.get("shop", "id-" + i).get("found").booleanValue())
-                        .isEqualTo(i % 3 == List.of("long", "boolean", "object").indexOf(type));
+                        .isEqualTo(i % 3 == seed % 3);
             }
             for (int shard = 0; shard < 8; shard++) {
                 assertThat(rig.await(rig.client.digest(shard)).get("agree").booleanValue())
                         .isTrue();
             }
         }
-        assertThat(winners).hasSizeGreaterThan(1);
     }
 
     @Test
