@@ -10,3 +10,6 @@ A later write could take an index's last field in the same way.
 **Fix.** Before it proposes a field, a replica reads the unapplied writes of all shards, and yields to an earlier one that disagrees. [The design](../field-order.md) has the options, the costs and a wrong guess.
 
 **Test.** Six cases of `FieldOrderTest` fail without the fix. The one with a wrong clock also fails with only the change to `ClusterClock` left out.
+
+**Checked by** a tester, a model, on real processes with two writers and two indexers. The earlier write won for objects against values, through aliases and templates, against `_doc` and `_bulk`, and across a split, a switch, a takeover,
+a metadata outage and one writer's clock 0.6 s ahead. With a writer paused, new fields waited 1.4 s, as long as that writer's own shards. It did not hold [after all clocks were set back](loss-1040.md).

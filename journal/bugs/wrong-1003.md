@@ -13,3 +13,4 @@ Sums, extremes and scores still take the nearest double, as they do from any `lo
 **Cost.** One comparison for each whole number of such a field. Only a search that reads such a code is refused, so a sort that can pass over its block is sometimes answered, and rightly. Keys of 128 bits would answer all, and change every collector.
 
 **Tests.** `NumbersTest.longCodesBesideAFractionAreNeverTakenForEachOther` and `theyAreStillSummedAndShown` fail without the fix.
+A tester, a model, ran the first report's case on real processes, and it passed.

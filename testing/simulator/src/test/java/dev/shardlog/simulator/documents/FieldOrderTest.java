@@ -93,6 +93,18 @@ class FieldOrderTest {
     }
 
     @Test
+    @KnownBug(id = "loss-1040", failsWith = "the documents")
+    void alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack() {
+        cluster.node("writer-1").pause();
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        world.runFor(Duration.ofMillis(500));
+        cluster.node("writer-1").resume();
+        world.runFor(Duration.ofSeconds(5));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
     void patchesThatCrossBetweenPartitionsDoNotWaitForEachOther() {
         List<String> known = IntStream.range(0, SHARDS).mapToObj(this::idIn).toList();
         known.forEach(id -> send(Write.upsert("shop", id, "{}")));
