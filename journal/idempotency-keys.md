@@ -15,7 +15,9 @@ Only the first two were built.
 ## Claims from before the upgrade
 
 They name no token. Up to 0.6.0 each release rebuilt its predecessors' claims and entries, in about 200 lines, so that a resend got its first items. That let any token join such a claim ([loss-857](bugs/loss-857.md)).
-Now a request that meets one is told that its outcome is unknown. The answer is a 500: after a 503 a client would resend until the key had expired, and then double the write.
+Now a request that meets one joins it only if no other token can have made it: no other that may write has its scope, and the history shows no revocation from five minutes before it.
+Release 0.2.0 kept no history, so a token that it revoked in its last five minutes is missed, and the cluster's token can then join that one's claim.
+Any other request is told that its outcome is unknown. The answer is a 500: after a 503 a client would resend until the key had expired, and then double the write.
 
 New claims have another id than old ones, so a shard can say whether it remembers any old one. Once it says no, a gateway never asks it again.
 

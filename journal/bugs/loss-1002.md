@@ -13,3 +13,5 @@
 
 **Tests.** `TenantsTest.twoTokensWithTheSameLimitsBothStoreEqualWritesUnderOneKey` and `aTokenThatIsMadeAgainUnderItsNameResendsWhateverItsLimits`.
 `eachHasItsOwnIdempotencyKeys` had let a token of another name join a key, and so asserted this bug.
+
+**Tried by** a tester, a model, on real processes. Four tokens under one key stored four documents, and a token that was made again under its name got its first answer.

@@ -15,3 +15,5 @@
 **Cost,** unmeasured. One note for each delete, and for the next minute one lookup for each new document of that shard.
 
 **Tests.** `ConditionsTest.writesWithoutConditionsKeepAnOlderVersionOut` failed first. `underEarlierRulesAWriteWithoutConditionsNeitherLeavesNorHeedsADeletion` holds the old verdicts.
+
+**Tried by** a tester, a model, on real processes. Deletes by id, with a key, by `_bulk`, by `_append` and by query each held against six kinds of later write, and 0.6.0's documents kept their versions across the upgrade. `load` and the Java client were not tried.

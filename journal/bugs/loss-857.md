@@ -9,9 +9,11 @@ It is what [loss-288](loss-288.md) left. **Found by** a model, by reading. Shown
 **No fix can give both tokens the right answer.** Take two histories: 0.5.0 logged the request for token A, or for token B. Its claim hashes only the key and the actions, so both leave the same log. Now B sends the request.
 In the first it must be logged, and in the second it must not. Letting only the first token join would pass the test, and double a write whenever the owner comes second.
 
-**Fix.** So neither is given one. While a shard remembers a claim from 0.6.0 or earlier, a request under that key gets 500 `outcome_unknown_exception`, and nothing is logged.
+**Fix.** So neither is given one. While a shard remembers a claim from 0.6.0 or earlier, a request under that key that may be another token's gets 500 `outcome_unknown_exception`, and nothing is logged.
 The claims of 0.6.0 name no token either, so this covers the upgrade to 0.7.0. It replaces all code that rebuilt earlier claims and entries; see [whose key it is](../idempotency-keys.md).
 
-**Cost.** An ordinary resend across the upgrade gets that 500 and not its first items. A gateway asks each shard once whether it has such claims, and makes two more trips for each keyed request while it has.
+**Cost.** Where several tokens may write, an ordinary resend across the upgrade gets that 500 and not its first items. A gateway asks each shard once whether it has such claims, and makes two more trips for each keyed request while it has.
 
 **Test.** `TenantsTest.aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires` and `aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey`.
+
+**Tried by** a tester, a model, on real processes. Across the upgrade from 0.6.0, a scope's only token got its first items, and one with a rival got 500, also after the rival was revoked. The cluster's token gets 500 as soon as any named token may write.

@@ -16,3 +16,5 @@ As in OpenSearch, a delete with an external version and an update still do.
 **Cost.** The 409 of a keyed request with a delete takes a read of the claim. If cleanup has taken that within the key's five minutes, the answer is that the outcome is unknown.
 
 **Tests.** `KeyedResendTest.aDeleteNeitherMakesItsIndexNorTouchesOneThatIsMadeLater` and `aBulkKeepsItsItemsWhileTheIndexesOfItsDeletesComeAndGo`, and `IdleDeletesTest`.
+
+**Tried by** a tester, a model, on real processes. Keyed deletes kept their answers while their index came and went, and neither they nor an appended delete made one.

@@ -21,6 +21,7 @@ public record Revocation(String name, long version, boolean dropsConsumers) impl
     /** Of the keys of the tokens' stored values. */
     public static final String PREFIX = "token/";
 
+    private static final String NOTE = "revoked the token ";
     private static final int MOST_NAMED = 10;
 
     /** As much of a stored value as tells who made the token. */
@@ -41,9 +42,19 @@ public record Revocation(String name, long version, boolean dropsConsumers) impl
         }
         draft.note(
                 0,
-                "revoked the token " + name
+                NOTE
+                        + name
                         + listed(", and those that it made: ", tokens.subList(1, tokens.size()))
                         + listed(dropsConsumers ? "; dropped the consumers " : "; kept the consumers ", consumers));
+    }
+
+    /** False if the history reaches back to that time and shows none. Release 0.2.0 kept no history, so its own are missed. */
+    public static boolean mayHaveHappenedSince(ClusterState state, long micros) {
+        List<HistoryEvent> history = state.history();
+        return (history.size() >= HistoryEvent.KEPT && history.getFirst().atMicros() >= micros)
+                || history.stream()
+                        .anyMatch(event ->
+                                event.atMicros() >= micros && event.what().startsWith(NOTE));
     }
 
     /** This token, and then its descendants. One that is older than its maker was made by an earlier token of that name. */

@@ -67,6 +67,7 @@ class ModelTest {
         "OLD_HALF, TWO_CUTS",
         "NEW_HALF, TWO_CUTS",
         "MARK_AT_CUT, TWO_CUTS",
+        "MARK_AT_ROLL, WITHDRAWN_CUTS",
         "ROLL_WAIT, TWO_CUTS",
         "FINISHING_ROLLS, TWO_CUTS",
         "KEEPING_ROLLED, TWO_CUTS",

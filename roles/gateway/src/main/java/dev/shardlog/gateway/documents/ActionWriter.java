@@ -17,6 +17,7 @@ import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -287,7 +288,7 @@ final class ActionWriter {
         return Done.DONE;
     }
 
-    private static String indexOf(ClusterState state, String name) {
+    static String indexOf(ClusterState state, String name) {
         return requireNonNullElse(Names.writeIndex(name, Names.of(state, name).targets()), name);
     }
 
@@ -303,30 +304,60 @@ final class ActionWriter {
     }
 
     private CompletableFuture<List<Ack>> writeKeyed(ClusterState state, Request request, IdempotencyKey key) {
+        int shard = key.shard(state.shards().size());
+        return claims.findOwnerless(key, shard, () -> deadlineOf(request))
+                .thenCompose(found -> found.map(claim -> resendAcrossUpgrade(request, key, claim))
+                        .orElseGet(() -> claimAndWrite(state, request, key, shard)));
+    }
+
+    private CompletableFuture<List<Ack>> claimAndWrite(
+            ClusterState state, Request request, IdempotencyKey key, int shard) {
         List<Item> deletes = idleDeletes(request.items());
         return findAbsent(state, deletes, request)
                 .thenCompose(absent -> request.offload()
                         .until(deadlineOf(request))
                         .run(request.bytes(), () -> IdempotencyKey.digestOf(request.items()))
                         .thenCompose(digest -> claims.claim(
-                                key,
-                                key.shard(state.shards().size()),
-                                digest,
-                                deletes.isEmpty() ? null : absent,
-                                () -> deadlineOf(request))))
+                                key, shard, digest, deletes.isEmpty() ? null : absent, () -> deadlineOf(request))))
                 .thenCompose(claim -> {
                     refuse(deletes, claim.absent());
-                    long hash = key.hash();
-                    long claimMicros = claim.ack().timestamp();
-                    return log(
-                            request,
-                            ProducerId.claimed(hash, claimMicros),
-                            1,
-                            new ProducerId(claimMicros, hash),
-                            keepingTermsApart(state));
+                    return writeClaimed(state, request, key.hash(), claim.ack().timestamp(), keepingTermsApart(state));
                 })
+                .thenCompose(acks -> explainAbsence(deletes, request).thenApply(done -> acks));
+    }
+
+    /** It has to log the same entries as the first copy, and give the same terms, so it goes by the rules of its claim. */
+    private CompletableFuture<List<Ack>> resendAcrossUpgrade(
+            Request request, IdempotencyKey key, KeyClaims.Ownerless claim) {
+        LogRecord first = claim.record();
+        List<Item> items = request.items();
+        items.forEach(item -> item.predatesUpgrade = true);
+        return confirmNames(request)
+                .thenCompose(state -> request.offload()
+                        .until(deadlineOf(request))
+                        .run(request.bytes(), () -> {
+                            OwnerlessClaims.requireOwn(state, key, claim.producer(), first);
+                            OwnerlessClaims.requireSameActions(state, items, first);
+                            return state;
+                        }))
+                .thenCompose(state -> writeClaimed(
+                        state,
+                        request,
+                        claim.producer().nonce(),
+                        first.timestamp(),
+                        first.rules() < LogRecord.FIFTH_RULES ? Numbered.Adapter.NONE : keepingTermsApart(state)))
+                .thenApply(acks -> {
+                    if (first.rules() < LogRecord.RARE_DATES_RULES) {
+                        items.forEach(item -> item.term = PrimaryTerms.PLAIN);
+                    }
+                    return acks;
+                });
+    }
+
+    private CompletableFuture<List<Ack>> writeClaimed(
+            ClusterState state, Request request, long hash, long claimMicros, Numbered.Adapter adapter) {
+        return log(request, ProducerId.claimed(hash, claimMicros), 1, new ProducerId(claimMicros, hash), adapter)
                 .thenCompose(logged -> findOutcomes(state, request))
-                .thenCompose(acks -> explainAbsence(deletes, request).thenApply(done -> acks))
                 .thenCompose(acks -> documents.stateForWriting().thenApply(latest -> {
                     dateTerms(latest, request.items());
                     return acks;

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +67,26 @@ record IdempotencyKey(String sha256, Principal caller) {
 
     /** Names stay as they were given, so that a resend after a swap of an alias is the same request. */
     static String digestOf(List<Item> items) {
+        return digestOf(items, name -> name);
+    }
+
+    static String digestOf(List<Item> items, UnaryOperator<String> naming) {
+        return digestOf(Bytes.newSha256(), items, naming);
+    }
+
+    /** As release 0.6.0 made it. */
+    static String markedDigestOf(List<Item> items) {
         MessageDigest digest = Bytes.newSha256();
+        digest.update((byte) 1);
+        return digestOf(digest, items, name -> name);
+    }
+
+    private static String digestOf(MessageDigest digest, List<Item> items, UnaryOperator<String> naming) {
         for (Item item : items) {
             Action action = item.action;
             for (byte[] part : List.of(
                     action.verb().label.getBytes(UTF_8),
-                    action.name().getBytes(UTF_8),
+                    naming.apply(action.name()).getBytes(UTF_8),
                     requireNonNullElse(action.id(), "").getBytes(UTF_8),
                     action.conditions().encode(),
                     action.doc())) {

@@ -40,6 +40,9 @@ final class Item {
     /** Whether its request asked for a refresh that did not finish. */
     boolean unrefreshed;
 
+    /** Whether it resends a write of 0.6.0 or earlier, whose entry it has to equal. */
+    boolean predatesUpgrade;
+
     Item(Action action, boolean keyed) {
         this.keyed = keyed;
         this.action = action;
@@ -58,7 +61,7 @@ final class Item {
         if (keyed) {
             conditions = conditions.with(Conditions.KEYED);
         }
-        if (isPlainDelete()) {
+        if (isPlainDelete() && !predatesUpgrade) {
             conditions = conditions.with(Conditions.KEEP_ABSENT);
         }
         return new Write(action.verb().op, action.name(), requireNonNull(id), action.doc(), conditions.encode());

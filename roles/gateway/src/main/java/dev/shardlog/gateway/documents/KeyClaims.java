@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.Numbered;
@@ -11,12 +12,12 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class KeyClaims {
      * @param absent the places, among the request's deletes, of those that found no index
      */
     record Claim(Ack ack, BitSet absent) {}
+
+    /** See {@link OwnerlessClaims}. */
+    record Ownerless(ProducerId producer, LogRecord record) {}
 
     private static final Duration READ_WAIT = Duration.ofSeconds(1);
     private static final String REQUEST = "request";
@@ -59,9 +63,7 @@ final class KeyClaims {
         ProducerId producer = ProducerId.claiming(key.hash());
         BitSet found = absent == null ? new BitSet() : absent;
         List<Write> claim = List.of(Write.of(Op.CLAIM, IdempotencyKey.INDEX, key.sha256(), encode(digest, found)));
-        return refuseIfOwnerless(key, shard, deadlineNs)
-                .thenCompose(free -> cluster.append(
-                        new Numbered(producer, 1, claim, deadlineNs.getAsLong(), Numbered.Sender.CLIENT)))
+        return cluster.append(new Numbered(producer, 1, claim, deadlineNs.getAsLong(), Numbered.Sender.CLIENT))
                 .thenApply(appended -> new Claim(appended.all().getFirst(), found))
                 .exceptionallyCompose(error -> {
                     if (Failure.of(error).kind() != Failure.Kind.CONFLICT) {
@@ -73,27 +75,28 @@ final class KeyClaims {
                 });
     }
 
-    /** To join such a claim could drop another token's write, and to pass it by could double this token's own. */
-    private CompletableFuture<Done> refuseIfOwnerless(IdempotencyKey key, int shard, LongSupplier deadlineNs) {
+    /** The claim that 0.6.0 or an earlier release may have made of this token's key, while its shard remembers it. */
+    CompletableFuture<Optional<Ownerless>> findOwnerless(IdempotencyKey key, int shard, LongSupplier deadlineNs) {
+        CompletableFuture<Optional<Ownerless>> none = completedFuture(Optional.empty());
         if (pastUpgrade.get(shard)) {
-            return Done.now();
+            return none;
         }
         return isRemembered(ProducerId.ANY_OWNERLESS_CLAIM, shard, deadlineNs).thenCompose(any -> {
             if (!any) {
                 pastUpgrade.set(shard);
-                return Done.now();
+                return none;
             }
-            CompletableFuture<Done> free = Done.now();
+            // The last is the narrowest, so it prevails.
+            CompletableFuture<Optional<Ownerless>> found = none;
             for (ProducerId claim : key.ownerlessClaims()) {
-                free = free.thenCombine(isRemembered(claim, shard, deadlineNs), (done, taken) -> {
-                    if (taken) {
-                        throw unknown("this " + IdempotencyKey.HEADER
-                                + " was used before the upgrade, by a token that is not on record");
-                    }
-                    return done;
-                });
+                CompletableFuture<Optional<Ownerless>> wider = found;
+                found = isRemembered(claim, shard, deadlineNs)
+                        .thenCompose(taken -> taken
+                                ? read(claim, shard, deadlineNs)
+                                        .thenApply(first -> Optional.of(new Ownerless(claim, first)))
+                                : wider);
             }
-            return free;
+            return found;
         });
     }
 
@@ -112,8 +115,9 @@ final class KeyClaims {
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.GONE
-                            ? unknown("cleanup has taken the first use of this " + IdempotencyKey.HEADER
-                                    + ", which was for other actions, or was before an index of these came or went")
+                            ? unknown(
+                                    "cleanup has taken the first use of this " + IdempotencyKey.HEADER
+                                            + ", which was for other actions, or was before an upgrade, or before an index of these came or went")
                             : failure;
                 });
     }
@@ -124,23 +128,27 @@ final class KeyClaims {
                 absent.isEmpty() ? doc : doc.put(ABSENT, HexFormat.of().formatHex(absent.toByteArray())));
     }
 
+    static String digestIn(LogRecord claim) {
+        return StrictJson.readTree(claim.write().doc()).path(REQUEST).asString("");
+    }
+
     private static Claim join(int shard, LogRecord first, String digest) {
-        JsonNode doc = StrictJson.readTree(first.write().doc());
-        if (!doc.path(REQUEST).asString("").equals(digest)) {
+        if (!digestIn(first).equals(digest)) {
             throw conflict();
         }
+        JsonNode doc = StrictJson.readTree(first.write().doc());
         return new Claim(
                 new Ack(shard, first.position(), first.timestamp()),
                 BitSet.valueOf(HexFormat.of().parseHex(doc.path(ABSENT).asString(""))));
     }
 
-    private static Failure conflict() {
+    static Failure conflict() {
         return Failure.conflict("this " + IdempotencyKey.HEADER + " was used for another request")
                 .as("idempotency_conflict_exception");
     }
 
     /** A 500, since a client would resend after a 503 until the key has expired, and the request would then be logged again. */
-    private static Failure unknown(String reason) {
+    static Failure unknown(String reason) {
         return new Failure(Failure.Kind.INTERNAL, "the outcome is unknown: " + reason + ". Nothing is logged now")
                 .as("outcome_unknown_exception");
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,14 @@ public final class TokenBook implements Tokens {
             }
         }
         throw new Failure(Failure.Kind.DENIED, "the token is wrong or revoked");
+    }
+
+    /** Those of all tokens, with the cluster's own. */
+    public static Stream<Principal> principals(ClusterState state) {
+        return Stream.concat(
+                Stream.of(Principal.CLUSTER),
+                state.values(PREFIX).values().stream()
+                        .map(stored -> Entry.of(stored).principal()));
     }
 
     public boolean has(String name) {

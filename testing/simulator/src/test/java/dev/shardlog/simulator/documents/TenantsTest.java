@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens that are limited to different indexes learn nothing of each other. */
 class TenantsTest {
+    private static final String EARLIER_DIGEST = "7fa5075bf19058324198f8299132038bb3adabf2207e50aed8dd995321828aef";
     private static final String SALE = "{\"n\":1}";
 
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 1, Duration.ofDays(1)), "brokers");
@@ -123,7 +124,23 @@ class TenantsTest {
         EarlierClaims.log(scene.world, scene.cluster, "order-2", "");
 
         assertThat(send(token("other", "b"), "POST /b/_doc", SALE).status()).isEqualTo(201);
+        token("kiosk", "a");
         assertOutcomeIsUnknown(token("till", "a"));
+    }
+
+    @Test
+    void aClaimFromBeforeTheUpgradeIsJoinedOnlyWhileNoOtherTokenCanHaveMadeIt() {
+        String till = token("till", "a");
+        EarlierClaims.log(scene.world, scene.cluster, "order-1", "a", EARLIER_DIGEST);
+
+        Http.Answer first = send(till, "POST /a/_doc", SALE);
+        assertThat(first.status()).isEqualTo(201);
+        assertThat(send(till, "POST /a/_doc", SALE).json()).isEqualTo(first.json());
+        assertThat(send(till, "POST /a/_doc", "{}").status()).isEqualTo(409);
+
+        assertOutcomeIsUnknown(token("kiosk", "a"));
+        http.await("DELETE /_tokens/kiosk", "");
+        assertOutcomeIsUnknown(till);
     }
 
     @Test

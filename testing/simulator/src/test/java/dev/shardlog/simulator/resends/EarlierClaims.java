@@ -20,11 +20,15 @@ public final class EarlierClaims {
 
     /** @param scope the indexes that 0.6.0 scoped it by, or empty */
     public static void log(World world, SimCluster cluster, String idempotencyKey, String scope) {
+        log(world, cluster, idempotencyKey, scope, sha256("some request"));
+    }
+
+    public static void log(World world, SimCluster cluster, String idempotencyKey, String scope, String digest) {
         SimNode sender = world.start("earlier-release-" + idempotencyKey);
         String key = sha256(idempotencyKey);
         long hash = HexFormat.fromHexDigitsToLong(key, 0, 16)
                 ^ (scope.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(sha256(key + scope), 0, 16));
-        byte[] claim = ("{\"request\":\"" + sha256("some request") + "\"}").getBytes(UTF_8);
+        byte[] claim = ("{\"request\":\"" + digest + "\"}").getBytes(UTF_8);
         world.await(new Router(sender, sender.network(), cluster.state().routes())
                 .appendNumbered(
                         new ProducerId(-Long.MAX_VALUE, hash),
