@@ -11,3 +11,5 @@
 **Cost.** Java programs must be built again for 0.7.0. Admitting the client of 0.6.0 would need a test that runs it against each later change of a message.
 
 **Test.** `SocketNetworkTest.aNodeOrClientOfAnEarlierProtocolIsRefusedByName` has a node and a client of each release. It replaces `aClientOfTheLastReleaseIsWelcome`, which pinned the bug.
+
+**Tried.** A tester, a model, ran a program on the real client of 0.6.0, which was refused by name. A node of 0.6.0 was not tried.

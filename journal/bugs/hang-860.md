@@ -14,4 +14,4 @@
 
 **Tests.** `GuardTest.oneStallRollsNothingBack`, and `PacerTest`.
 
-**On full cores.** A tester, a model, saw both of two cold clusters rolled back beside five CPU hogs a core. [Such a target now gets time to warm up](../guard-that-compares.md#a-cold-target-on-full-cores), as `CrowdedSwitchTest` checks. That time is bounded, so cores that are fuller still can cause a rollback. On real processes, a service's stall of 2 s with fallback excluded rolled nothing back.
+**On full cores.** A tester, a model, saw both of two cold clusters rolled back beside five CPU hogs a core. [Such a target now gets time to warm up](../guard-that-compares.md#a-cold-target-on-full-cores), as `CrowdedSwitchTest` checks. The last step of that, for stays in vain, was run only in the simulator. That time is bounded, so cores that are fuller still can cause a rollback. On real processes, a service's stall of 2 s with fallback excluded rolled nothing back.
