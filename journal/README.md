@@ -82,6 +82,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
 | [Cliffs at the interfaces](interfaces.md) | The limit on producers is what a shard always keeps; other suspects were left alone |
+| [One plan of the heap](heap-plan.md) | One class has every role's shares, and the smallest heap limits the fields |
 | [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
 
 ## Documents and search
