@@ -18,3 +18,6 @@ One of those is looked into four times a second, and all at a start, in case a d
 **Tests.** `HousekeepingTest.aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept`, whose disk now also swaps just before a truncation, and `freedFilesAreUsedAgain`.
 
 **Tried since** by a tester, a model, on real processes. Brokers were killed eight times under load, twice all three at once, and four times just as their empty files changed. A trailing consumer read all 40,960 records. No kill fell between a rename and its truncation, and the swap at the last instant was only read.
+
+**It also mended a test.** Before this fix, a seed of `BrokerRetentionTest.crashesInTheMiddleOfMovesLoseNothing` found dead blocks on a disk, which was first blamed on a mostly live file, and the test was loosened.
+A tester, a model, replayed it: the file was wholly dead, and had been unlinked without a sync of the folder, so a power loss would have brought it back. An emptied file is synced. The test is as strict as before, and a copy of its steps passed with 100 seeds.
