@@ -1,6 +1,6 @@
 # hang-1110: writes to a dead target waited longer for the guard than in 0.6.0
 
-**Fixed, with a rest. Found by** a tester, a model, before any release had it.
+**Open in part. Found by** a tester, a model, before any release had it.
 
 **How it showed.** With fallback excluded, writes to a dead service waited 4.8 s for the rollback, where 0.6.0 took 1.9 to 2.9 s.
 
@@ -10,4 +10,4 @@
 
 **What remains.** [A slow target is still left later](../guard-that-compares.md#cost) than in 0.6.0, whose guard could not sit out a stall of 2 s.
 
-**Test.** `GuardTest.aDeadTargetThatShardsCannotLeaveIsRolledBackAfterThreeSeconds`.
+**Test.** `GuardTest.aDeadTargetThatShardsCannotLeaveIsRolledBackAfterThreeSeconds`. `aSlowTargetThatShardsCannotLeaveIsRolledBackAsSoonAsADeadOne` is expected to fail.

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -111,6 +112,20 @@ class GuardTest {
         begin(fault);
         scene.runMillis(3300);
         assertThat(plan().phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
+    /** Writes wait for this rollback too, and every one of them has been slow from the start. */
+    @Test
+    @KnownBug(id = "hang-1110", failsWith = "the plan after 3.3 s of slow puts")
+    void aSlowTargetThatShardsCannotLeaveIsRolledBackAsSoonAsADeadOne() {
+        scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
+        switchUnderLoad();
+        SimBucket.Speed usual = SimBucket.Speed.S3;
+        scene.cluster
+                .bucket()
+                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(2200, 2300), usual.get(), usual.list(), 0));
+        scene.runMillis(3300);
+        assertThat(plan().phase()).as("the plan after 3.3 s of slow puts").isEqualTo(Plan.Phase.ROLLED_BACK);
     }
 
     /** Half of the probes of the first are in time. */
