@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -57,7 +58,9 @@ record ByQuery(
         if (verb == Action.Verb.DELETE && !body.has("query") && !call.query().containsKey("q")) {
             throw Action.invalid("query is missing");
         }
-        if (verb == Action.Verb.DELETE && body.has("size") && !body.has("max_docs")) {
+        // OpenSearch's high-level Java client always sends its batch size, beside [_source: false].
+        boolean isBatchSize = body.has("max_docs") || body.path("_source").equals(BooleanNode.FALSE);
+        if (verb == Action.Verb.DELETE && body.has("size") && !isBatchSize) {
             // Whoever means it as a limit would lose every match.
             throw Failure.invalid(
                     "[size] is not supported without [max_docs]; use [max_docs] to limit a deletion, or [scroll_size] for its batches");
