@@ -191,6 +191,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Suspected crashes](suspected-crashes.md) | What came of each |
 | [Loosened tests, made strict again](strict-again.md) | What each then showed |
 | [Suspected waits](suspected-waits.md) | Which of them happen |
+| [A check of the changed tests of 0.7.0](check-of-changed-tests-0.7.md) | The outside judge of deletions and `PacerTest` are weaker |
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
 | [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |

@@ -31,4 +31,6 @@ No new way to lose data, answer wrongly or split replicas was found in those aft
 |---|---|
 | `OwnerlessClaims.requireOwn` | Release 0.2.0 recorded no revocations. If a token claimed a key there and was revoked, the cluster's token can join that claim after the upgrade, and its equal write is dropped. This rest of [loss-857](bugs/loss-857.md), which its author reported, has no test and was not among the known issues |
 | `LifecycleRules.learn` | With `lifecycle_checked`, eight errors in a row count as a fresh reading, even before the first. A harmful rule then goes unseen until the store shows it. The operator has vouched for that |
-| `SimulationTest` | Seed 2000000014 once failed with "a position never changes". No diagnosis was found in the journal |
+| `SimulationTest` | Seed 2000000014 once failed with "a position never changes". The reader found no diagnosis; it is [wrong-1191](bugs/wrong-1191.md) |
+
+Afterwards the rest of loss-857 got its test and its row, and the resend through an alias a test.

@@ -11,3 +11,22 @@
 | Lint and compile once, then one JVM for each class, from one queue for all modules | Chosen. Maven has no way to start a module's tests before those of the modules below it have ended. Beside other work, linting took 5 minutes and all tests 11. The quick tier took 9 minutes in all at a load average of 60, so it misses its 3 |
 | Tag the quick classes | Not chosen: a new test would be left out until someone thought of it |
 | Tag the classes that take over about 10 s | Chosen, as `test --quick` |
+
+## From 33 minutes to about 16
+
+**Problem.** The linters (5 minutes), the tests and the release's checks ran one after another. Each of 468 classes had its own JVM, and the simulator had 8 of 32 cores.
+
+| Change | What it gains by itself |
+|---|---|
+| Lint, the release's checks and the judge's own test run beside the tests | The linters alone took 4.8 minutes, with 8 of CPU. The others were not timed alone |
+| Less inlining in the tests' JVMs | 134 to 95 s of CPU for `CutLinkTest`, and 44 to 36 for `OldBrokerDisksTest`; one run each, on busy cores. The compiler had taken more than the tests |
+| Only the first compiler, or the serial or parallel collector alone | The first saves as much CPU and is slower. The collectors changed nothing clear. The simulator has the parallel one, for its fewer threads |
+| Ten quick classes in a JVM; nodes that use the launcher's class archive; no cap on the simulator | Not timed alone |
+| The upgrades, the models and the worst inputs each run three at a time | They were the last to end |
+
+**Wrong guess.** That the cores were idle. With every cap lifted they are full from the second minute to the last, so only less work shortens the run now. Real clusters take about half, much of it to start and to idle.
+
+**What failed.** The first trial shared the machine with eight builds, at a load of 200. It was stopped after 26 minutes, and two real clusters and the disaster drill had missed their time limits.
+Simulations ran at the same priority as the nodes of a cluster with faults, and now run below them.
+
+**Result.** 973 s on 32 cores at f6e17cfd, with about three of them taken by other work. Every class ran.

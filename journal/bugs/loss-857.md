@@ -14,6 +14,8 @@ The claims of 0.6.0 name no token either, so this covers the upgrade to 0.7.0. I
 
 **Cost.** Where several tokens may write, an ordinary resend across the upgrade gets that 500 and not its first items. A gateway asks each shard once whether it has such claims, and makes two more trips for each keyed request while it has.
 
+**What is left.** A claim is joined where only one token can have made it. Release 0.2.0 recorded no revocations, so a token that it revoked is overlooked. Those bytes are the same as in [wrong-15](wrong-15.md), whose resend must get its first answer. `TenantsTest.theClaimOfATokenThatVanishedIsNotJoined` is expected to fail.
+
 **Test.** `TenantsTest.aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires` and `aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey`.
 
 **Tried by** a tester, a model, on real processes. Across the upgrade from 0.6.0, a scope's only token got its first items, and one with a rival got 500, also after the rival was revoked. The cluster's token gets 500 as soon as any named token may write.
