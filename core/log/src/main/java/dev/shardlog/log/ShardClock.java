@@ -94,7 +94,7 @@ public final class ShardClock {
         long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;
         lastNs += slowMicros * NANOS_FOR_A_SLOW_MICRO;
-        long stepMicros = Math.max(Math.max(cluster, owner.earliestStampMicros()) - lastMicros, slowMicros);
+        long stepMicros = Math.max(cluster - lastMicros, slowMicros);
         lastMicros += stepMicros;
         gainedMicros = Math.max(0, gainedMicros + stepMicros - slowMicros * NANOS_FOR_A_SLOW_MICRO / 1000);
         if (gainedMicros > TOLERATED_MICROS) {

@@ -37,17 +37,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClock {
     /** To any node. */
     @WireName("node.read-clock")
-    public record ReadClock(@Nullable Long slowMicros) implements Request<Times> {}
+    public record ReadClock() implements Request<Times> {}
 
     /** @param clusterMicros the cluster's time, if that node has had it from a majority of clocks */
-    public record Times(
-            long wallMicros,
-            @Nullable Long clusterMicros,
-            @Nullable Long slowMicros) {
-        Times(long wallMicros, @Nullable Long clusterMicros) {
-            this(wallMicros, clusterMicros, null);
-        }
-    }
+    public record Times(long wallMicros, @Nullable Long clusterMicros) {}
 
     private static final int SOURCES = 5;
 
@@ -75,7 +68,6 @@ public final class ClusterClock {
     private final Loop loop;
     private final Network network;
     private final Supplier<ClusterState> state;
-    private final SlowTime slow;
 
     /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
     private volatile long offsetMicros = UNSET;
@@ -90,7 +82,6 @@ public final class ClusterClock {
         this.loop = loop;
         this.network = network;
         this.state = state;
-        this.slow = new SlowTime(loop);
     }
 
     /** Begins to read the others' clocks, and to show this one's. */
@@ -98,11 +89,10 @@ public final class ClusterClock {
         if (self.isEmpty()) {
             self = node;
             startedNs = loop.nowNs();
-            network.serve(ReadClock.class, asked -> {
-                slow.raiseTo(asked.slowMicros());
-                return CompletableFuture.completedFuture(new Times(
-                        loop.wallMicros(), medianMicros == UNSET ? null : nowMicros(), slow.ifAheadOf(nowMicros())));
-            });
+            network.serve(
+                    ReadClock.class,
+                    asked -> CompletableFuture.completedFuture(
+                            new Times(loop.wallMicros(), medianMicros == UNSET ? null : nowMicros())));
             loop.execute(this::read);
         }
     }
@@ -119,10 +109,6 @@ public final class ClusterClock {
     long nowMicros() {
         long offset = offsetMicros;
         return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
-    }
-
-    long slowMicros() {
-        return slow.nowMicros();
     }
 
     /** What health should say of this node's own clock. */
@@ -218,9 +204,8 @@ public final class ClusterClock {
             long askedNs = loop.nowNs();
             open++;
             loop.when(
-                    network.call(source.address(), new ReadClock(slow.ifAheadOf(nowMicros())), LONGEST_ROUND_TRIP),
+                    network.call(source.address(), new ReadClock(), LONGEST_ROUND_TRIP),
                     times -> {
-                        slow.raiseTo(times.slowMicros());
                         // If this node was paused, the answer can come before the timeout and yet be old.
                         if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
                             long readAtMicros = note(times.wallMicros(), askedNs);
@@ -245,9 +230,6 @@ public final class ClusterClock {
         }
 
         private void adoptReadings() {
-            if (medianMicros != UNSET) {
-                slow.raiseTo(nowMicros());
-            }
             long low = medianWith(lowest, offsetMicros);
             long high = medianWith(highest, offsetMicros);
             medianMicros = medianWith(readings, medianMicros);
