@@ -22,11 +22,13 @@
 | Less inlining in the tests' JVMs | 134 to 95 s of CPU for `CutLinkTest`, and 44 to 36 for `OldBrokerDisksTest`; one run each, on busy cores. The compiler had taken more than the tests |
 | Only the first compiler, or the serial or parallel collector alone | The first saves as much CPU and is slower. The collectors changed nothing clear. The simulator has the parallel one, for its fewer threads |
 | Ten quick classes in a JVM; nodes that use the launcher's class archive; no cap on the simulator | Not timed alone |
-| The upgrades, the models and the worst inputs each run three at a time | They were the last to end |
+| The models and the worst inputs each run three at a time, and the upgrades in two JVMs | They were the last to end |
 
 **Wrong guess.** That the cores were idle. With every cap lifted they are full from the second minute to the last, so only less work shortens the run now. Real clusters take about half, much of it to start and to idle.
 
 **What failed.** The first trial shared the machine with eight builds, at a load of 200. It was stopped after 26 minutes, and two real clusters and the disaster drill had missed their time limits.
 Simulations ran at the same priority as the nodes of a cluster with faults, and now run below them.
+At first three upgrades ran in one JVM. In one of two runs a node then found its port taken, seconds after it had been free. The cause is not known: a probe's socket that another thread's child inherited would not last so long, and the browser's driver picks a random port.
+Each JVM again starts one cluster at a time, as it always had.
 
-**Result.** 973 s on 32 cores at f6e17cfd, with about three of them taken by other work. Every class ran.
+**Result.** 973 s on 32 cores at f6e17cfd, with about three of them taken by other work, and 899 s at 409c72cc with none. Both had the upgrades in one JVM.
