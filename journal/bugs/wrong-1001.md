@@ -12,8 +12,8 @@
 |---|---|
 | Heeded as in OpenSearch | A phrase suggester's `separator` finds shingles, and no longer joins the answer's words |
 | Refused by name | Two values of `max_docs`; `slice` with `slices`; a malformed `slices`, `scroll`, `search_type`, `allow_no_indices` or `allow_partial_search_results`; `df` and its kin without `q`; `slop` with `bool_prefix`; a completion's unknown `analyzer`; a `tokenizer` beside an `analyzer` or `field` in `_analyze`; `whole_source` in a list of inner or top hits |
-| Still taken, where OpenSearch refuses | Malformed values of options that change nothing, such as `realtime` and `collect_mode`; any metric of `_stats`; `slice` without a scroll; `q` beside a body in `_count`, where it wins as in a search; the marks of a second search, such as `wraps.` |
-| Still taken, where OpenSearch gives less | A phrase suggester's `shard_size` below its `size` |
+| Refused by name since, because they changed an answer | `slice` without a scroll or a point in time; `q` beside a body's `query` in `_count`; the marks of a second search, `wraps.` and `indices_boost.`; a phrase or completion suggester's `shard_size` below its `size` |
+| Still taken, where OpenSearch refuses. None changes an answer | Malformed values of options that do nothing, such as `realtime` and `collect_mode`; any metric of `_stats`; `q` beside an empty body in `_count`, which a client may send by itself |
 
 **Tests.** `WritesByQueryTest`, `OddOptionsTest`.
 

@@ -13,6 +13,7 @@ import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.queries.QueryParser;
 import dev.shardlog.query.suggest.Suggestions;
+import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -43,6 +44,29 @@ record SearchRequest(
                     List.of("suggest", "timeout", "stats", "profile", "terminate_after"))
             .flatMap(List::stream)
             .toArray(String[]::new);
+
+    /** Only this node may write the marks of a second search into a body. */
+    static void checkUnmarked(JsonNode sent) {
+        for (String mark : List.of(SearchPlan.BOOSTS, SearchPlan.WRAPS)) {
+            if (sent.has(mark)) {
+                throw Failure.invalid("[" + mark + "] is not supported in [search]");
+            }
+        }
+    }
+
+    /** Slices of views that differ would miss or repeat documents. */
+    static void checkUnpinned(JsonNode sent) {
+        checkUnmarked(sent);
+        if (sent.has("slice")) {
+            throw Failure.invalid("[slice] needs a [scroll] or a point in time");
+        }
+    }
+
+    static void checkCount(JsonNode sent, SearchParameters parameters) {
+        if (sent.has("query") && parameters.values().containsKey("q")) {
+            throw Failure.invalid("a count takes [q] or a [query] in its body, and not both");
+        }
+    }
 
     static SearchRequest parse(List<Mapping> mappings, JsonNode json, long nowMillis, SearchMemory.Reservation memory) {
         return Unsupported.gathering(() -> {

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -99,6 +100,7 @@ public final class Searching {
                                 indexes,
                                 parameters,
                                 body,
+                                json -> SearchRequest.checkCount(json, parameters),
                                 SearchRequest::parseCount,
                                 null,
                                 workOf(parameters, SuggestSteps.ofRequest()))
@@ -120,7 +122,16 @@ public final class Searching {
         return replanning(
                 PLANS,
                 startNs,
-                () -> search(new Run(indexes, parameters, body, SearchRequest::parse, null, work), startNs));
+                () -> search(
+                        new Run(
+                                indexes,
+                                parameters,
+                                body,
+                                SearchRequest::checkUnpinned,
+                                SearchRequest::parse,
+                                null,
+                                work),
+                        startNs));
     }
 
     /** Searches the views of a scroll or a point in time. */
@@ -130,7 +141,12 @@ public final class Searching {
         Work work = workOf(parameters, SuggestSteps.ofRequest());
         Parser parser = (indexes, json, nowMillis, reserved) -> adapt.apply(
                 SearchRequest.parse(indexes, json.without("pit"), pin.memo().createdMillis(), reserved));
-        return replanning(PLANS, startNs, () -> search(new Run("", parameters, body, parser, pin, work), startNs))
+        return replanning(
+                        PLANS,
+                        startNs,
+                        () -> search(
+                                new Run("", parameters, body, SearchRequest::checkUnmarked, parser, pin, work),
+                                startNs))
                 .exceptionallyCompose(PinClient::relabel);
     }
 
@@ -249,7 +265,8 @@ public final class Searching {
                     return Map.entry(second, second.search());
                 })
                 .thenCompose(second -> search(
-                                new Run(run.names, parameters, second.getValue(), parse, run.pin, run.work), startNs)
+                                new Run(run.names, parameters, second.getValue(), own -> {}, parse, run.pin, run.work),
+                                startNs)
                         .thenCompose(found -> {
                             found.lagMillis().ifPresent(result.caller().lagMillis()::accumulate);
                             return offload.run(() -> second.getKey().join(found));
@@ -297,6 +314,10 @@ public final class Searching {
         private final String names;
         private final SearchParameters parameters;
         private final byte[] body;
+
+        /** Refuses what a caller may not send, before anything is added to it. */
+        private final Consumer<JsonNode> check;
+
         private final Parser parse;
         private final Work work;
 
@@ -311,6 +332,7 @@ public final class Searching {
                 String names,
                 SearchParameters parameters,
                 byte[] body,
+                Consumer<JsonNode> check,
                 Parser parse,
                 PinClient.@Nullable Pin pin,
                 Work work) {
@@ -319,6 +341,7 @@ public final class Searching {
             this.names = names;
             this.parameters = parameters;
             this.body = body;
+            this.check = check;
             this.parse = parse;
             this.namesIndexes = pin == null && NamedIndexes.mayBeIn(body);
         }
@@ -392,7 +415,9 @@ public final class Searching {
             return work.offload()
                     .run(namesIndexes ? Long.MAX_VALUE : bytes, () -> {
                         own.add(SearchMemory.parsedBytes(body) * Math.max(1, indexes.size()));
-                        ObjectNode json = parameters.over(Json.read(body));
+                        JsonNode sent = Json.read(body);
+                        check.accept(sent);
+                        ObjectNode json = parameters.over(sent);
                         if (namesIndexes) {
                             new NamedIndexes(state, indexes).resolve(json);
                         }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.indexer.Rig;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.SearchParameters;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +93,30 @@ class OddOptionsTest {
                         .propertyNames())
                 .contains("_source")
                 .doesNotContain("highlight");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        [slice]          | {'slice':{'id':0,'max':2}}
+        [wraps.]         | {'wraps.':true}
+        [indices_boost.] | {'indices_boost.':{'shop':2}}
+        [shard_size]     | {'suggest':{'s':{'text':'oak','phrase':{'field':'title','size':3,'shard_size':2}}}}
+        [shard_size]     | {'suggest':{'s':{'prefix':'o','completion':{'field':'start','shard_size':2}}}}
+        """)
+    void anOptionThatWouldChangeTheAnswerUnlikeOpenSearchIsRefused(String name, String body) {
+        assertThatThrownBy(() -> search(body)).hasMessageContaining(name);
+    }
+
+    @Test
+    void aCountTakesOneQuery() {
+        assertThat(countWithQ("{}").get("count")).hasToString("1");
+        assertThatThrownBy(() -> countWithQ("{\"query\":{\"match_none\":{}}}")).hasMessageContaining("[q]");
+    }
+
+    private JsonNode countWithQ(String body) {
+        return rig.await(rig.client
+                .searching()
+                .count("shop", new SearchParameters(Map.of("q", "title:oak")), body.getBytes(UTF_8)));
     }
 
     @ParameterizedTest

@@ -44,6 +44,7 @@ record CompletionSuggestion(List<Lookup> lookups) implements Suggestion {
         if (size < 1 || size > MOST_OPTIONS) {
             throw Failure.invalid("[size] of [completion] must be from 1 to " + MOST_OPTIONS);
         }
+        Suggestions.checkShardSize(json, size);
         List<Lookup> lookups = new ArrayList<>();
         for (Mapping mapping : mappings) {
             Field field = mapping.searchable(path);

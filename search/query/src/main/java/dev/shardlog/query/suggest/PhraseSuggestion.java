@@ -82,6 +82,7 @@ record PhraseSuggestion(
             throw Failure.invalid("[phrase] takes a [size] from 1 to " + MAX_SIZE + ", and at most " + MAX_GENERATORS
                     + " generators");
         }
+        Suggestions.checkShardSize(options, size);
         List<String> tags = List.of();
         if (options.has("highlight")) {
             Json.allow("highlight", options.get("highlight"), "pre_tag", "post_tag");

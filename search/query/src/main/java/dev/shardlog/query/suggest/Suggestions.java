@@ -150,4 +150,11 @@ public final class Suggestions {
         }
         return json;
     }
+
+    /** A lower one would make OpenSearch give fewer options, as many as its shards happen to have. */
+    static void checkShardSize(JsonNode options, int size) {
+        if (Json.count(options, "shard_size", size) < size) {
+            throw Failure.invalid("a [shard_size] below [size] is not supported in this suggester");
+        }
+    }
 }
