@@ -1,8 +1,8 @@
 # loss-1040: after the cluster's date is set back, a later write can still choose a new field's type
 
-**Open.** **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
+**Narrowed, and still open.** **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
 
-**How it shows.** Every clock is set back. Of two unapplied writes that give one new field different types, the later can win. The earlier is then rejected, on record.
+**How it showed.** Every clock is set back. Of two unapplied writes that give one new field different types, the later can win. The earlier is then rejected, on record.
 After a step of 120 s, that was 7 of 100 pairs with no other fault, 12 of 40 with the indexers paused, and 17 of 40 after a takeover as well. Health was green before the takeover.
 
 **Cause.** Writes are [ordered across shards](../field-order.md) by their timestamps, which never fall. While those are ahead of the date, each shard's advance at half speed from where they were when its owner saw the step or took it over, so shards disagree.
@@ -13,8 +13,17 @@ Logging the cluster's time beside the timestamp would shorten it to the moment o
 
 **Built in 4f2b5a8d, and taken out in the next commit.** Each node kept a slow time, which goes on at half speed from the cluster's time before the step, and passed it on with its clock readings. No shard dated a write before it.
 Both tests below passed, as did those of wrong clocks and the 300 fixed seeds. It left the seconds after the step, and a restart of all nodes meanwhile.
-But every node kept the latest that it had heard, so by reading one node's jump forward would put every shard ahead, and no takeover would end that. One wrong clock must leave no lasting mark, and nobody had tried it on real processes.
-The next attempt should take a median of the nodes' slow times, and not their maximum.
+But every node kept the latest that it had heard, so by reading one node's jump forward would put every shard ahead, and no takeover would end that. One wrong clock must leave no lasting mark.
+
+**The partial fix.** A node's `SlowTime` is the median of what the clock's sources would give a write, carried on at half speed. It replaces the node's own at every reading, so one wrong node is outvoted within a second.
+No shard dates a write before it. A shard that is ahead even of that runs at a quarter of the speed until they meet; at half speed they would stay apart, which the maximum had hidden.
+It needs no new message or stored format.
+
+Not taken: each source slows down its own wall clock. Three sources that were each wrong once, at different times, would then outvote the rest.
+
+**Its price.** A lead now belongs to the cluster, so a takeover or a rolling restart no longer ends it for an idle shard. That includes a single host whose date was once far ahead.
+
+**What is left.** The seconds after a step, until each writer has seen it and its shards have met the slow time. A lead that only a shard's log knows, as after all nodes have restarted. By reading, two hosts whose clocks are over a second apart.
 
 **Other options,** none of them built.
 
@@ -26,4 +35,5 @@ The next attempt should take a median of the nodes' slow times, and not their ma
 | Log the cluster's time beside the timestamp | Leaves only the moment of the step, and changes the format of a batch |
 | Writers know each write's fields | The only one that needs no clock, but they would parse every document |
 
-**Tests.** `FieldOrderTest.alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate` and `alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack`.
+**Tests.** In `FieldOrderTest`, `alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate` and `alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack` failed before the change. `ClusterClockTest` has the median.
+`alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` show what is left.

@@ -101,6 +101,11 @@ public interface Metadata {
      */
     long nowMicros();
 
+    /** The earliest timestamp for a write. It is ahead of {@link #nowMicros} after that has stepped back. Any thread may call. */
+    default long earliestStampMicros() {
+        return Long.MIN_VALUE;
+    }
+
     /** Whether other nodes' clocks have been read. No write should be dated before that. */
     boolean knowsTime();
 

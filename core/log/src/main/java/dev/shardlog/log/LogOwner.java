@@ -29,6 +29,11 @@ public interface LogOwner {
     /** The cluster's time. */
     long nowMicros();
 
+    /** What all shards' timestamps have reached. It is ahead of the cluster's time after that has stepped back. */
+    default long earliestStampMicros() {
+        return Long.MIN_VALUE;
+    }
+
     /** The {@link LogRecord#rules} of what is logged now. */
     int rules();
 }

@@ -387,6 +387,11 @@ public final class Writer {
         }
 
         @Override
+        public long earliestStampMicros() {
+            return metadata.earliestStampMicros();
+        }
+
+        @Override
         public int rules() {
             return Release.rulesAt(metadata.state().format());
         }

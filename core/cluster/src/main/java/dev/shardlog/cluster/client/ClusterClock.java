@@ -39,13 +39,16 @@ public final class ClusterClock {
     @WireName("node.read-clock")
     public record ReadClock() implements Request<Times> {}
 
-    /** @param clusterMicros the cluster's time, if that node has had it from a majority of clocks */
-    public record Times(long wallMicros, @Nullable Long clusterMicros) {}
+    /**
+     * @param clusterMicros the cluster's time, if that node has had it from a majority of clocks
+     * @param leadMicros by how much that node's {@link SlowTime} is ahead of that
+     */
+    public record Times(long wallMicros, @Nullable Long clusterMicros, long leadMicros) {}
 
     private static final int SOURCES = 5;
 
     /** The fewest clocks that outvote a wrong one. */
-    private static final int QUORUM = 3;
+    static final int QUORUM = 3;
 
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration PERIOD_WHILE_UNSET = Duration.ofMillis(50);
@@ -68,6 +71,7 @@ public final class ClusterClock {
     private final Loop loop;
     private final Network network;
     private final Supplier<ClusterState> state;
+    private final SlowTime slow;
 
     /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
     private volatile long offsetMicros = UNSET;
@@ -82,6 +86,7 @@ public final class ClusterClock {
         this.loop = loop;
         this.network = network;
         this.state = state;
+        this.slow = new SlowTime(loop);
     }
 
     /** Begins to read the others' clocks, and to show this one's. */
@@ -89,10 +94,7 @@ public final class ClusterClock {
         if (self.isEmpty()) {
             self = node;
             startedNs = loop.nowNs();
-            network.serve(
-                    ReadClock.class,
-                    asked -> CompletableFuture.completedFuture(
-                            new Times(loop.wallMicros(), medianMicros == UNSET ? null : nowMicros())));
+            network.serve(ReadClock.class, asked -> CompletableFuture.completedFuture(times()));
             loop.execute(this::read);
         }
     }
@@ -109,6 +111,15 @@ public final class ClusterClock {
     long nowMicros() {
         long offset = offsetMicros;
         return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
+    }
+
+    long slowMicros() {
+        return slow.nowMicros();
+    }
+
+    private Times times() {
+        long now = nowMicros();
+        return new Times(loop.wallMicros(), medianMicros == UNSET ? null : now, Math.max(0, slow.nowMicros() - now));
     }
 
     /** What health should say of this node's own clock. */
@@ -173,6 +184,7 @@ public final class ClusterClock {
         private final List<Long> highest = new ArrayList<>();
         private final Map<String, Long> byHost = new HashMap<>();
         private final List<Long> othersTimes = new ArrayList<>();
+        private final SlowTime.Readings slowReadings = slow.new Readings();
         private final long hosts;
         private boolean includesOwn;
         private int open = 1;
@@ -192,7 +204,7 @@ public final class ClusterClock {
                 if (source.name().equals(self)) {
                     includesOwn = true;
                     long beforeNs = loop.nowNs();
-                    note(loop.wallMicros(), beforeNs);
+                    note(times(), beforeNs);
                 } else {
                     ask(source);
                 }
@@ -208,7 +220,7 @@ public final class ClusterClock {
                     times -> {
                         // If this node was paused, the answer can come before the timeout and yet be old.
                         if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
-                            long readAtMicros = note(times.wallMicros(), askedNs);
+                            long readAtMicros = note(times, askedNs);
                             byHost.putIfAbsent(hostOf(source), readings.getLast());
                             if (times.clusterMicros() != null) {
                                 othersTimes.add(times.clusterMicros() - readAtMicros);
@@ -220,7 +232,11 @@ public final class ClusterClock {
         }
 
         /** Takes a clock that was read between then and now, and gives the middle of that time. */
-        private long note(long wallMicros, long askedNs) {
+        private long note(Times times, long askedNs) {
+            if (times.clusterMicros() != null) {
+                slowReadings.note(times.clusterMicros() + times.leadMicros(), askedNs);
+            }
+            long wallMicros = times.wallMicros();
             long nowNs = loop.nowNs();
             long readAtMicros = (askedNs + (nowNs - askedNs) / 2) / 1000;
             readings.add(wallMicros - readAtMicros);
@@ -230,6 +246,7 @@ public final class ClusterClock {
         }
 
         private void adoptReadings() {
+            slowReadings.adopt();
             long low = medianWith(lowest, offsetMicros);
             long high = medianWith(highest, offsetMicros);
             medianMicros = medianWith(readings, medianMicros);
@@ -277,6 +294,7 @@ public final class ClusterClock {
                     ? heard
                     : othersTimes;
             if (!votes.isEmpty()) {
+                slowReadings.adopt();
                 medianMicros = lowerMedian(votes);
                 adopt(votes);
             }
@@ -309,7 +327,7 @@ public final class ClusterClock {
         return Collections.max(readings) - Collections.min(readings) <= AGREES_MICROS;
     }
 
-    private static long lowerMedian(List<Long> readings) {
+    static long lowerMedian(List<Long> readings) {
         return readings.stream().sorted().toList().get((readings.size() - 1) / 2);
     }
 }

@@ -265,6 +265,11 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
+    public long earliestStampMicros() {
+        return clock.slowMicros();
+    }
+
+    @Override
     public boolean knowsTime() {
         return clock.isSet();
     }

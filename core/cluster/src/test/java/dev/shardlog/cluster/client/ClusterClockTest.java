@@ -82,7 +82,7 @@ class ClusterClockTest {
                             Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
                         long error = to.host().equals("a") ? wrongBy.toNanos() / 1000 : 0;
                         return node.sleep(Duration.ofMillis(1)).thenApply(done -> (R) new ClusterClock.Times(
-                                right.wallMicros() + error, othersKnow ? right.wallMicros() : null));
+                                right.wallMicros() + error, othersKnow ? right.wallMicros() : null, 0));
                     }
 
                     @Override
@@ -128,6 +128,28 @@ class ClusterClockTest {
     void aNodeKeepsToTheOthersTimeOnceTheThirdHostIsLost(int hours, int nodesOnB) {
         assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, true, Liveness.UP, Liveness.LOST))
                 .hasValue(0);
+    }
+
+    /** By how many seconds a node's slow time is ahead of the date, once it has read sources that are this far ahead. */
+    private static long leadAfter(long... leadsSeconds) {
+        SimNode node = new World(1).start("node");
+        SlowTime slow = new SlowTime(node);
+        SlowTime.Readings earlier = slow.new Readings();
+        SlowTime.Readings readings = slow.new Readings();
+        for (long lead : leadsSeconds) {
+            earlier.note(node.wallMicros() + TimeUnit.DAYS.toMicros(1), node.nowNs());
+            readings.note(node.wallMicros() + TimeUnit.SECONDS.toMicros(lead), node.nowNs());
+        }
+        earlier.adopt();
+        readings.adopt();
+        return Math.round((slow.nowMicros() - node.wallMicros()) / 1e6);
+    }
+
+    @Test
+    void theSlowTimeIsTheSourcesMedianWhateverANodeHadBefore() {
+        assertThat(leadAfter(0, 0, 3600)).isZero();
+        assertThat(leadAfter(0, 3600, 0, 3600)).isZero();
+        assertThat(leadAfter(60, 0, 60, 3600, 60)).isEqualTo(60);
     }
 
     @Test

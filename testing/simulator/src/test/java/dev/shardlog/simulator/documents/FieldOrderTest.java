@@ -81,7 +81,6 @@ class FieldOrderTest {
     }
 
     @Test
-    @KnownBug(id = "loss-1040", failsWith = "the documents")
     void alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate() {
         cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
         world.runFor(Duration.ofSeconds(5));
@@ -93,13 +92,51 @@ class FieldOrderTest {
     }
 
     @Test
-    @KnownBug(id = "loss-1040", failsWith = "the documents")
     void alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack() {
         cluster.node("writer-1").pause();
         cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
         world.runFor(Duration.ofMillis(500));
         cluster.node("writer-1").resume();
         world.runFor(Duration.ofSeconds(5));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    @KnownBug(id = "loss-1040", failsWith = "the documents")
+    void alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep() {
+        cluster.node("writer-1").pause();
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        world.runFor(Duration.ofMillis(500));
+        cluster.node("writer-1").resume();
+        world.runFor(Duration.ofMillis(500));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    @KnownBug(id = "loss-1040", failsWith = "the documents")
+    void alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate() {
+        http.await("PUT /other", "");
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        world.runFor(Duration.ofSeconds(5));
+        send(Write.upsert("other", "d", "{}"));
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        cluster.names().forEach(cluster::reboot);
+        world.runFor(Duration.ofSeconds(20));
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    void alsoAfterTheNodesHaveRestartedInTurnWhileTheTimestampsAreAheadOfTheDate() {
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        for (String name : cluster.names()) {
+            world.runFor(Duration.ofSeconds(5));
+            cluster.node(name).kill();
+            cluster.reboot(name);
+        }
+        world.runFor(Duration.ofSeconds(20));
         whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
         assertEarlierTypes();
     }
