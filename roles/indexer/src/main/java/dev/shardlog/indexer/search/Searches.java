@@ -25,6 +25,8 @@ import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.suggest.Lookup;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.FuzzyTermsEnum;
@@ -70,8 +73,14 @@ public final class Searches {
         this.workers = workers;
         this.pins =
                 new Pins(around.name(), around.loop(), memory, around.tuning().searchBytes() / 2);
+        Loop loop = around.loop();
+        Worker builder = loop.worker("search-builder");
         this.finder = new Finder(
-                new SegmentWorkers(workers::offer, Math.max(1, workers.count() - 1), DOCUMENTS_PER_THREAD), 0);
+                new SegmentWorkers(workers::offer, Math.max(1, workers.count() - 1), DOCUMENTS_PER_THREAD),
+                build -> loop.execute(() -> {
+                    var _ = builder.run(Executors.callable(build));
+                }),
+                0);
     }
 
     /** Any thread may call. */

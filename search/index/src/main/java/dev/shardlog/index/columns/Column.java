@@ -38,6 +38,8 @@ public final class Column {
     /** Null unless it is large and on the heap. */
     private final @Nullable HotRanges hot;
 
+    private final RecentChanges recent;
+
     /** Null if the values stay in the files. */
     private volatile @Nullable Cells cells;
 
@@ -65,6 +67,7 @@ public final class Column {
         this.bounds = new Bounds(maxDoc, loaded.bytes() < maxDoc / SPARSE);
         this.fileReads = documents -> {};
         this.hot = loaded.isPlain() && maxDoc >= LEAST_WITH_HOT_RANGES ? new HotRanges() : null;
+        this.recent = new RecentChanges(maxDoc);
         loaded.forEach(bounds::add);
     }
 
@@ -79,6 +82,7 @@ public final class Column {
         this.bounds = Bounds.UNKNOWN;
         this.fileReads = fileReads;
         this.hot = null;
+        this.recent = new RecentChanges(0);
     }
 
     /** The most that it comes to take, unless it changes. */
@@ -94,7 +98,7 @@ public final class Column {
 
     /** With all that changes have added. For the thread that changes it. */
     long changingBytes() {
-        return LEAST_BYTES + bytesWith(hot == null ? 0 : hot.count()) + changed.bytes() + addedBytes;
+        return LEAST_BYTES + bytesWith(hot == null ? 0 : hot.count()) + changed.bytes() + recent.bytes() + addedBytes;
     }
 
     public Bounds bounds() {
@@ -104,6 +108,10 @@ public final class Column {
     /** The documents whose values may differ from the segment's own postings. It only grows, so it holds for every view. */
     public DocSet changed() {
         return changed;
+    }
+
+    public RecentChanges recentChanges() {
+        return recent;
     }
 
     /** Whether it is on the heap, with a cell for every document and at most one value in each. */
@@ -225,6 +233,7 @@ public final class Column {
         if (hot != null) {
             hot.endWrite();
         }
+        recent.add(docs);
     }
 
     private void writeCells(int[] docs, long[][] values) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -153,6 +154,20 @@ public final class ColumnReader {
                 boolean matches = Arrays.stream((long[]) requireNonNull(patch.values()[i]))
                         .anyMatch(value -> ranges.covers(value, value));
                 words[word] = (words[word] & ~bit) | (!matches ? 0 : before == null ? bit : before[word] & bit);
+            }
+        }
+    }
+
+    /**
+     * Gives the documents of a stretch whose values have changed since its view, in no order, and some of them twice. Call it after
+     * reading a structure that follows the column, which may be wrong about just these.
+     */
+    public void forChanged(int from, int to, IntConsumer docs) {
+        List<OldValues> patches = undo.afterReading();
+        for (int place = 0; place < patches.size(); place++) {
+            int[] changed = patches.get(place).docs();
+            for (int i = DocSet.seek(changed, 0, changed.length, from); i < changed.length && changed[i] < to; i++) {
+                docs.accept(changed[i]);
             }
         }
     }

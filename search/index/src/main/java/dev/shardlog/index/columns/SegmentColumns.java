@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +83,18 @@ public final class SegmentColumns {
     /** Whether the field's column is on the heap, so that it can change. */
     public boolean isLoaded(String field) {
         return writers.containsKey(field);
+    }
+
+    /** The newest columns of those of some fields that can change. Any thread may call. */
+    public Map<String, Column> changingNow(List<String> fields) {
+        Map<String, Column> columns = new HashMap<>();
+        for (String field : fields) {
+            ColumnWriter writer = writers.get(field);
+            if (writer != null) {
+                columns.put(field, writer.column());
+            }
+        }
+        return columns;
     }
 
     /** The heap that such columns take. */

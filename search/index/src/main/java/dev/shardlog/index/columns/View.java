@@ -107,7 +107,7 @@ public final class View implements AutoCloseable {
         private final int liveCount;
         private final SegmentDocuments documents;
 
-        /** Null unless its view is detached. */
+        /** Null unless its view is detached, or it has only some columns. */
         private final @Nullable Map<String, Column> copies;
 
         private final List<Leaf> children;
@@ -161,6 +161,11 @@ public final class View implements AutoCloseable {
             }
             ColumnWriter writer = segment.writers.get(field);
             return writer == null ? null : writer.column().asOf(revision);
+        }
+
+        /** The same segment with the present values of some columns, which nothing puts back, and the built values of all others. */
+        public Leaf atNewest(Map<String, Column> columns) {
+            return new Leaf(this, new Revision(revision.number, Map.of()), columns, children, documents);
         }
 
         public ColumnReader read(Column column) {

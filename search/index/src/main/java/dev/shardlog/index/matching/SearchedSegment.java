@@ -138,6 +138,43 @@ public final class SearchedSegment {
         }
     }
 
+    /**
+     * A structure that spares searches work, or null if there is none yet. It is built once doing without has cost its price, and
+     * no search waits for that. Ask once in a search, and keep what it gives.
+     *
+     * @param without what this search of the segment costs more if it gets nothing
+     */
+    public <T extends Derivation.Structure> @Nullable T derived(Derivation<T> derivation, long without)
+            throws IOException {
+        return cached(derivation, () -> new Derived<>(derivation, this), any -> 0)
+                .get(this, without);
+    }
+
+    SegmentCache cache() {
+        return cache;
+    }
+
+    /** The files of its nested objects stay open as long as this one. */
+    LeafReader rootReader() {
+        return root.reader();
+    }
+
+    SearchedSegment atNewest(Map<String, Column> columns) {
+        return new SearchedSegment(leaf.atNewest(columns), place, cache, path.isEmpty() ? null : root, path);
+    }
+
+    boolean has(Object key, Object value) {
+        return value.equals(cache.peek(slot, key));
+    }
+
+    void recount(Object key, Object value, long bytes) {
+        cache.recount(slot, key, value, bytes);
+    }
+
+    void forget(Object key, Object value) {
+        cache.remove(slot, key, value);
+    }
+
     /** As it was built. See {@link #changed}. */
     public Postings postings(Term term) throws IOException {
         Known known = lastWithTerms;

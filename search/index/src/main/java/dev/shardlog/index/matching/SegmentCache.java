@@ -9,6 +9,8 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,8 +22,8 @@ import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what one indexer keeps of its segments in a form that is quick to search: postings, columns and the like, and never
- * an answer. Any thread may call.
+ * Bounds what one indexer keeps of its segments in a form that is quick to search: postings, columns and {@linkplain Derivation derived
+ * structures}, and never an answer. Any thread may call.
  *
  * <p>It is a table with a {@link Row} for each key and a {@link Slot} for each segment. A search asks every segment for the same
  * keys, so it waits for memory to find a row only once. A value goes with its segment. A row goes when room is needed and it has
@@ -42,6 +44,10 @@ public final class SegmentCache {
     /** It may be over its bound by one part in this many, while a thread is evicting. */
     private static final int SLACK = 16;
 
+    private static final int MOST_WAITING_BUILDS = 256;
+
+    private final Executor builder;
+    private final Semaphore builds = new Semaphore(MOST_WAITING_BUILDS);
     private volatile long mostBytes;
     private final Map<Object, Row> rows = new ConcurrentHashMap<>();
     private final Map<IndexReader.CacheKey, Slot> slots = new ConcurrentHashMap<>();
@@ -141,13 +147,24 @@ public final class SegmentCache {
             }
         }
 
-        synchronized void fill(Slot slot, Loading loading, Object value, long size) {
-            if (!dropped && loading.equals(get(slot))) {
+        synchronized void replace(Slot slot, Object old, Object value, long size) {
+            if (!dropped && old.equals(get(slot))) {
                 values.set(slot.number, value);
+                count(size - sizes[slot.number]);
                 sizes[slot.number] = size;
-                count(size);
                 used = true;
             }
+        }
+
+        synchronized void remove(Slot slot, Object value) {
+            if (value.equals(get(slot))) {
+                slot.filled.remove(this);
+                clear(slot);
+            }
+        }
+
+        synchronized long bytes() {
+            return rowBytes;
         }
 
         synchronized void clear(Slot slot) {
@@ -174,8 +191,10 @@ public final class SegmentCache {
         }
     }
 
-    public SegmentCache(long mostBytes) {
+    /** @param builder builds {@linkplain Derivation derived structures}. It may run them late, but runs them all */
+    public SegmentCache(long mostBytes, Executor builder) {
         this.mostBytes = mostBytes;
+        this.builder = builder;
     }
 
     public void resize(long bytes) {
@@ -243,9 +262,43 @@ public final class SegmentCache {
             return (T) claimed;
         }
         T value = (T) loading.await(loader);
-        row.fill(slot, loading, value, VALUE_BYTES + size.applyAsLong(value));
+        row.replace(slot, loading, value, VALUE_BYTES + size.applyAsLong(value));
         makeRoom();
         return value;
+    }
+
+    /** One key may have half of the cache. With more it would drive out all else, and then itself. */
+    boolean hasRoomFor(Object key, long more) {
+        Row row = rows.get(key);
+        return (row == null ? 0 : row.bytes()) + more <= mostBytes / 2;
+    }
+
+    /** Returns false if too many are waiting. */
+    boolean buildApart(Runnable build) {
+        if (!builds.tryAcquire()) {
+            return false;
+        }
+        builder.execute(() -> {
+            builds.release();
+            build.run();
+        });
+        return true;
+    }
+
+    /** Counts a value at another size, if it is still there. */
+    void recount(Slot slot, Object key, Object value, long size) {
+        Row row = rows.get(key);
+        if (row != null) {
+            row.replace(slot, value, value, VALUE_BYTES + size);
+            makeRoom();
+        }
+    }
+
+    void remove(Slot slot, Object key, Object value) {
+        Row row = rows.get(key);
+        if (row != null) {
+            row.remove(slot, value);
+        }
     }
 
     /** One thread evicts, and the others go on unless it has fallen far behind. */

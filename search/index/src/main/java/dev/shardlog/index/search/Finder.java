@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,18 @@ public final class Finder {
     private final SegmentCache cache;
     private final TermDictionaries dictionaries;
 
-    /** @param cacheBytes for all that it remembers */
+    /** One whose searches build what they derive from segments themselves. */
     public Finder(SegmentWorkers workers, long cacheBytes) {
+        this(workers, Runnable::run, cacheBytes);
+    }
+
+    /**
+     * @param builder builds what searches derive from large segments
+     * @param cacheBytes for all that it remembers
+     */
+    public Finder(SegmentWorkers workers, Executor builder, long cacheBytes) {
         this.workers = workers;
-        this.cache = new SegmentCache(0);
+        this.cache = new SegmentCache(0, builder);
         this.dictionaries = new TermDictionaries(0);
         resize(cacheBytes);
     }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SegmentCacheTest {
     private static final int ENTRY_BYTES = 10_000;
 
-    private final SegmentCache cache = new SegmentCache(10 * ENTRY_BYTES);
+    private final SegmentCache cache = new SegmentCache(10 * ENTRY_BYTES, Runnable::run);
     private final List<String> loaded = new ArrayList<>();
 
     private void use(View view, String key) throws IOException {
