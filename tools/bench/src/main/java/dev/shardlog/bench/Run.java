@@ -397,7 +397,7 @@ public final class Run {
                 scenario.checks().stream().map(measures::of).toList(),
                 metrics,
                 Spread.bySecond(waits, 0, Double.POSITIVE_INFINITY, scenario.durationS()),
-                new BySecond(stage, queries, gauges, generator.lateness()).all());
+                new BySecond(stage, queries, switches, gauges, generator.lateness()).all());
     }
 
     /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */

@@ -2,6 +2,8 @@ package dev.shardlog.bench.metrics;
 
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.nodes.ThreadTime;
+import dev.shardlog.bench.timeline.Switches;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The figures of each second of a run, which show where a tail comes from. A wait counts in the second when it fell due. */
-public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits lateness) {
+public record BySecond(Stage stage, Queries queries, Switches switches, Gauges gauges, Waits lateness) {
     /** By name, each with one figure for each second. */
     public Map<String, List<Figure>> all() {
         Map<String, List<Figure>> all = new LinkedHashMap<>();
@@ -25,6 +27,9 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
         all.put("visible_p99_ms", quantiles(0.99, queries.visible(Set.of())));
         all.put("change_visible_p99_ms", quantiles(0.99, queries.changeVisible(Set.of())));
         all.put("paced_entries", each(second -> new Figure.Worst(gauges.pacedEntries(second, second + 1))));
+        all.put(
+                "unordered_moves",
+                each(second -> new Figure.Worst(switches.unorderedMoves(second, second + 1, Set.of()))));
         all.put("attempts_per_write", each(second -> gauges.attemptsPerWrite(second, second + 1)));
         all.put("generator_late_p99_ms", quantiles(0.99, List.of(lateness)));
         all.put("generator_cpu_cores", each(second -> new Figure.Total(gauges.ownCoreSeconds(second, second + 1))));
@@ -34,6 +39,9 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
                     each(second -> new Figure.Worst(
                             gauges.coreSeconds(second, second + 1).getOrDefault(role, Double.NaN))));
         }
+        all.put(
+                "cpu_cores.all." + ThreadTime.COMPILERS,
+                each(second -> new Figure.Worst(gauges.secondsOfAll(ThreadTime.COMPILERS, second, second + 1))));
         return all;
     }
 

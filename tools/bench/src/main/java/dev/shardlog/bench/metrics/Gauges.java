@@ -22,7 +22,9 @@ import java.util.stream.Collectors;
 public final class Gauges {
     private static final double PERIOD_S = 0.5;
     /** Each thread has a file of its own to read. */
-    private static final double THREADS_PERIOD_S = 5;
+    private static final double THREADS_PERIOD_S = 2;
+
+    private static final String GENERATOR = "generator";
 
     private final Stage stage;
     private final LoadClients traffic;
@@ -39,6 +41,7 @@ public final class Gauges {
     private final Counter pacedEntries = new Counter();
     private final Counter writes = new Counter();
     private final Map<String, Counter> threadMicros = new ConcurrentSkipListMap<>();
+    private final Map<String, Counter> ownThreadMicros = new ConcurrentSkipListMap<>();
     private final Optional<Nodes> processes;
     private double threadsReadS = Double.NEGATIVE_INFINITY;
 
@@ -101,13 +104,17 @@ public final class Gauges {
         double nowS = stage.clock().nowS();
         if (Math.abs(nowS - threadsReadS) >= THREADS_PERIOD_S) {
             threadsReadS = nowS;
-            nodes.threadTimes().stream()
-                    .collect(Collectors.groupingBy(
-                            ThreadTime::kind, Collectors.toMap(ThreadTime::id, ThreadTime::micros, Math::max)))
-                    .forEach((kind, readings) -> threadMicros
-                            .computeIfAbsent(kind, absent -> new Counter())
-                            .sample(nowS, readings));
+            sample(threadMicros, nowS, nodes.threadTimes());
+            sample(ownThreadMicros, nowS, ThreadTime.ofThisProcess(GENERATOR));
         }
+    }
+
+    private static void sample(Map<String, Counter> micros, double nowS, List<ThreadTime> threads) {
+        threads.stream()
+                .collect(Collectors.groupingBy(
+                        ThreadTime::kind, Collectors.toMap(ThreadTime::id, ThreadTime::micros, Math::max)))
+                .forEach((kind, readings) ->
+                        micros.computeIfAbsent(kind, absent -> new Counter()).sample(nowS, readings));
     }
 
     /** One figure of each node that reports it, by the node's name. */
@@ -126,6 +133,23 @@ public final class Gauges {
     /** CPU seconds by {@link ThreadTime#kind}. */
     Map<String, Double> threadSeconds(double fromS, double toS) {
         return seconds(threadMicros, fromS, toS);
+    }
+
+    /** The CPU seconds of one kind of thread in all roles, or NaN if threads are not known. */
+    double secondsOfAll(String thread, double fromS, double toS) {
+        return threadSeconds(fromS, toS).entrySet().stream()
+                .filter(kind -> kind.getKey().endsWith("." + thread))
+                .map(Map.Entry::getValue)
+                .reduce(Double::sum)
+                .orElse(Double.NaN);
+    }
+
+    /** The generator's own CPU seconds, by the name of the thread. */
+    Map<String, Double> ownThreadSeconds(double fromS, double toS) {
+        Map<String, Double> byName = new TreeMap<>();
+        seconds(ownThreadMicros, fromS, toS)
+                .forEach((kind, seconds) -> byName.put(kind.substring(GENERATOR.length() + 1), seconds));
+        return byName;
     }
 
     private static Map<String, Double> seconds(Map<String, Counter> micros, double fromS, double toS) {

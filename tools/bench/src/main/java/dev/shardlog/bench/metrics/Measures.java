@@ -8,6 +8,7 @@ import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.metrics.Figure.Ratio;
 import dev.shardlog.bench.metrics.Figure.Total;
 import dev.shardlog.bench.metrics.Figure.Worst;
+import dev.shardlog.bench.nodes.ThreadTime;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Metric;
 import dev.shardlog.bench.scenario.Scenario;
@@ -46,7 +47,7 @@ public record Measures(
     private static final double BEFORE_SEAL_S = 1;
     private static final double AFTER_SEAL_S = 2;
     private static final double BEST_OVER_S = 3;
-    private static final double LEAST_THREAD_SHARE = 0.005;
+    private static final double LEAST_THREAD_SHARE = 0.002;
     private static final double FOR_EVER = Double.POSITIVE_INFINITY;
 
     /** What a metric is taken over. */
@@ -105,7 +106,15 @@ public record Measures(
             }
         });
         all.put("cpu_cores.all", new Worst(allCoreSeconds / (loadS - fullS)));
+        for (String thread : List.of(ThreadTime.COMPILERS, ThreadTime.COLLECTORS)) {
+            all.put("cpu_cores.all." + thread, new Worst(gauges.secondsOfAll(thread, fullS, loadS) / (loadS - fullS)));
+        }
         all.put("generator_cpu_cores", new Total(gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS)));
+        gauges.ownThreadSeconds(fullS, loadS).forEach((thread, seconds) -> {
+            if (seconds >= LEAST_THREAD_SHARE * allCoreSeconds) {
+                all.put("generator_cpu_cores." + thread, new Total(seconds / (loadS - fullS)));
+            }
+        });
         gauges.peakResidentBytes()
                 .forEach((role, bytes) -> all.put("peak_resident_mb." + role, new Worst(bytes / 1e6)));
         all.put(
@@ -167,6 +176,7 @@ public record Measures(
         double toS = Math.min(scope.toS(), stage.scenario().durationS());
         return switch (metric) {
             case JOIN_WORST_SHARD_P99_MS -> new Worst(join(scope));
+            case UNORDERED_MOVES -> new Worst(switches.unorderedMoves(scope.fromS(), scope.toS(), scope.spared()));
             case ACK_P50_MS -> quantile(0.5, acks.get());
             case ACK_P99_MS -> quantile(0.99, acks.get());
             case ACK_MAX_MS -> quantile(1, acks.get());

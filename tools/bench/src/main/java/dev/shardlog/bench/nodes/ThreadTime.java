@@ -11,12 +11,21 @@ import java.util.stream.Stream;
 /**
  * The CPU time that one thread of a node has used.
  *
- * @param kind {@code ROLE.THREAD}: the thread's name, of which Linux keeps 15 characters, with no node and no number
+ * @param kind {@code ROLE.THREAD}: the thread's name, of which Linux keeps 15 characters, with no node and no number.
+ *     The JVM's own are {@link #COMPILERS} and {@link #COLLECTORS}
  */
 public record ThreadTime(String kind, String id, long micros) {
+    public static final String COMPILERS = "compilers";
+    public static final String COLLECTORS = "collectors";
+
     private static final long MICROS_PER_TICK = 10_000;
     /** Counted from the field after the name; see {@code proc_pid_stat(5)}. */
     private static final int USER_TICKS = 11;
+
+    /** The threads of this process, under a role of that name. */
+    public static List<ThreadTime> ofThisProcess(String role) {
+        return of(ProcessHandle.current().pid(), role, role);
+    }
 
     /** Empty if the process is gone, or the system has no {@code /proc}. */
     static List<ThreadTime> of(long pid, String role, String node) {
@@ -44,6 +53,11 @@ public record ThreadTime(String kind, String id, long micros) {
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[-#]\\d+|\\W+$|^\\W+", "")
                 .replaceAll("\\W+", "_");
+        if (name.matches("c[12]_compiler.*")) {
+            name = COMPILERS;
+        } else if (name.matches("gc_thread|g1_.*|vm_thread")) {
+            name = COLLECTORS;
+        }
         String[] fields = stat.substring(close + 2).split(" ", -1);
         long ticks = Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1]);
         return new ThreadTime(

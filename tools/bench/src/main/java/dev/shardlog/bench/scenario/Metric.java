@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 /** What a check may limit. */
 public enum Metric {
     JOIN_WORST_SHARD_P99_MS,
+    UNORDERED_MOVES,
     ACK_P50_MS,
     ACK_P99_MS,
     ACK_MAX_MS,

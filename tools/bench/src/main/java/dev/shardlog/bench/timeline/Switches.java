@@ -149,6 +149,14 @@ public final class Switches {
         return List.copyOf(joins);
     }
 
+    /** How often a shard changed its backend with no order: in a fallback, a rollback, or the return from one. */
+    public synchronized long unorderedMoves(double fromS, double toS, Set<Integer> spared) {
+        return joins.stream()
+                .filter(join -> join.event().isEmpty() && join.sealS() >= fromS && join.sealS() < toS)
+                .filter(join -> !spared.contains(join.shard()))
+                .count();
+    }
+
     /** The shards that were asked for in an order and never moved. */
     public synchronized Set<Integer> stuck(Order order) {
         return order.running()

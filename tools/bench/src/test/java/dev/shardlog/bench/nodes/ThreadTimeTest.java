@@ -10,8 +10,9 @@ class ThreadTimeTest {
     @CsvSource({
         "apply-3@indexer, apply",
         "indexer-1-2-1, loop",
-        "GC Thread#12, gc_thread",
-        "C2 CompilerThre, c2_compilerthre",
+        "GC Thread#12, collectors",
+        "G1 Refine#0, collectors",
+        "C2 CompilerThre, compilers",
         "a) b, a_b"
     })
     void threadsOfOneJobShareAKindAndCountUserAndSystemTime(String name, String kind) {
