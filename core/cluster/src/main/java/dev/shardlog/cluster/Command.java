@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * which it is still right. One that covers many shards skips those where it is not.
  *
  * <p>Releases up to 0.2.0 stored commands, so a rule that changes keeps its old form for {@link Draft#replaysOldLog}. A
- * command that is added after 0.7.0 is listed in {@link Release}.
+ * command that is added after 0.7.0 is marked {@link dev.shardlog.runtime.Since}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Command

@@ -33,7 +33,7 @@ public final class Draft {
     public Draft(ClusterState before, boolean replaysOldLog) {
         this.replaysOldLog = replaysOldLog;
         this.before = before;
-        this.format = replaysOldLog ? before.format() : Math.max(before.format(), Release.LEAST_FORMAT);
+        this.format = replaysOldLog ? before.format() : Release.CURRENT.raised(before.format());
         this.settings = before.settings();
         this.layout = before.layout();
         this.order = before.order();

@@ -2,7 +2,9 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
-import java.util.Map;
+import dev.shardlog.runtime.Gates;
+import dev.shardlog.runtime.Levels;
+import java.util.function.ToIntFunction;
 
 /**
  * What one release knows of formats. A cluster has one {@linkplain ClusterState#format format level}, which an operator
@@ -10,16 +12,13 @@ import java.util.Map;
  * next level brings.
  *
  * @param format the highest level that it knows
- * @param commands the level that brought each command that is younger than {@link #LEAST_FORMAT}
+ * @param levelOf the level that a command needs
  */
-public record Release(int format, Map<Class<? extends Command>, Integer> commands) {
+public record Release(int format, ToIntFunction<Command> levelOf) {
     /** That of all that releases up to 0.4.0 stored. */
     public static final int FIRST_FORMAT = 1;
 
-    /** That of 0.7.0, which runs beside no earlier release. Any command raises a cluster to it, so no code asks for it. */
-    public static final int LEAST_FORMAT = 4;
-
-    public static final Release CURRENT = new Release(LEAST_FORMAT, Map.of());
+    public static final Release CURRENT = new Release(Levels.OWN.highest(), Gates::levelOf);
 
     /** The {@link LogRecord#rules} that writers log under at a level. Later rules come with a later level. */
     public static int rulesAt(int level) {
@@ -35,19 +34,26 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
         }
     }
 
+    /** Any command raises a cluster of 0.6.0 or earlier, whose nodes have all stopped, to the least level that this release runs at. */
+    int raised(int level) {
+        return level < Levels.FIRST_SHARED ? Levels.below(format) : level;
+    }
+
+    /** Refuses to work in a cluster whose last upgrade was never finalised, and which may still have nodes that are two releases old. */
+    public void requireServed(int level) {
+        if (raised(level) < Levels.below(format)) {
+            throw Failure.conflict("this cluster is at format " + level + ", and this release of shardlog needs "
+                    + Levels.below(format) + "; run 'shardlog set format=latest' on the previous release first");
+        }
+    }
+
     /** Refuses a command that some node of a cluster in this state may not know. */
     public void requireAllowed(Command command, ClusterState state) {
-        int needed = commands.getOrDefault(command.getClass(), FIRST_FORMAT);
-        if (needed > state.format()) {
+        requireServed(state.format());
+        int needed = state.format() < format ? levelOf.applyAsInt(command) : 0;
+        if (needed > raised(state.format())) {
             throw Failure.conflict("this needs format " + needed + ", and the cluster is at " + state.format()
                     + "; upgrade every node, and run 'shardlog set format=latest'");
-        }
-        if (command instanceof Command.Ordered ordered) {
-            requireAllowed(ordered.command(), state);
-        } else if (command instanceof Command.Signed signed) {
-            requireAllowed(signed.command(), state);
-        } else if (command instanceof Command.Noted noted) {
-            requireAllowed(noted.command(), state);
         }
     }
 }

@@ -48,6 +48,7 @@ final class Caller extends Connection {
     private final Queue<Outgoing> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
     private boolean far;
+    private int level;
 
     Caller(
             EventLoop loop,
@@ -117,7 +118,7 @@ final class Caller extends Connection {
     private void admit(Response response) {
         far = handshake.zone().differsFrom(response.zone());
         try {
-            Handshake.checkProtocol(response.protocol());
+            level = handshake.levelWith(response.protocol(), response.levels());
             if (response.node() && Tls.isAnonymous(channel())) {
                 throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
             }
@@ -196,15 +197,16 @@ final class Caller extends Connection {
         // A client's answers are small, and a stream toward it would more than double what it may hold here.
         boolean compressible = standing == Standing.NODE && Request.CarriesLog.class.isAssignableFrom(request);
         try {
-            ByteBuf frame = Frames.encode(kind, call, body);
+            ByteBuf frame = Frames.encode(kind, call, body, level);
             int bytes = frame.readableBytes();
             if (offer(frame, compressible)) {
                 countIfQuery(request, bytes);
             } else {
                 refuse(call, Failure.unknown("the answer was dropped, because earlier ones are not being read"));
             }
-        } catch (Failure tooLarge) {
-            refuse(call, tooLarge);
+        } catch (Failure unfit) {
+            // An answer that is too new for its caller comes after the request has taken effect.
+            refuse(call, unfit.isTransient() ? Failure.unknown(unfit.getMessage()) : unfit);
         }
     }
 

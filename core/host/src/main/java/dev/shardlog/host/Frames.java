@@ -108,13 +108,24 @@ final class Frames {
         return encode(FAILURE, call, new Refusal(failure.kind(), failure.getMessage()));
     }
 
-    /** Throws a {@link Failure} if the body is too large. */
+    /** For what every level has alike. */
     static ByteBuf encode(byte kind, long call, Object body) {
+        return encode(kind, call, body, Integer.MAX_VALUE);
+    }
+
+    /** Throws a {@link Failure} if the body is too large, or needs a later level. */
+    static ByteBuf encode(byte kind, long call, Object body, int level) {
         byte[] name = kind == REQUEST ? NAMES.get(body.getClass()) : NO_NAME;
         ByteBuf frame = Sockets.BUFFERS.directBuffer(FIRST_GUESS_BYTES);
         frame.writeInt(0).writeByte(VERSION).writeByte(kind).writeLong(call).writeInt(0);
         frame.writeByte(name.length).writeBytes(name);
-        List<byte[]> arrays = Wire.encode(body, new ByteBufOutputStream(frame));
+        List<byte[]> arrays;
+        try {
+            arrays = Wire.encode(body, level, new ByteBufOutputStream(frame));
+        } catch (Failure tooNew) {
+            frame.release();
+            throw tooNew;
+        }
         long attached = 0;
         for (byte[] array : arrays) {
             attached += array.length;

@@ -3,6 +3,8 @@ package dev.shardlog.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
+import dev.shardlog.runtime.Printable;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -29,8 +31,8 @@ final class Handshake {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
-     * Rises with every release whose messages an earlier one cannot follow. Nodes and clients share it, so that neither is
-     * admitted only to fail later. Releases up to 0.2.0 send none, which reads as 0, and they can still read their refusal.
+     * Tells the releases before 0.7.0 apart, which each ran alone. Later ones differ in their {@link Levels}. Releases up to 0.2.0 send
+     * none, which reads as 0, and they can still read their refusal.
      */
     static final int PROTOCOL = 5;
 
@@ -38,10 +40,21 @@ final class Handshake {
     private static final List<String> EARLIER_RELEASES =
             List.of("0.2.0 and earlier", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
 
-    record Challenge(int protocol, String clusterId, byte[] nonce, long zone) {}
+    record Challenge(
+            int protocol,
+            String clusterId,
+            byte[] nonce,
+            long zone,
+            @Nullable Levels levels) {}
 
     /** A client's proof is its token. */
-    record Response(int protocol, boolean node, byte[] nonce, byte[] proof, long zone) {
+    record Response(
+            int protocol,
+            boolean node,
+            byte[] nonce,
+            byte[] proof,
+            long zone,
+            @Nullable Levels levels) {
         String token() {
             return new String(proof, UTF_8);
         }
@@ -51,39 +64,48 @@ final class Handshake {
     record Welcome(byte[] proof, boolean compress) {}
 
     private final Credentials credentials;
+    private final Levels levels;
 
     /** The cluster that first welcomed this process as a client. A listener of any other is a stranger, and gets no token. */
     private @Nullable String welcomedBy;
 
-    Handshake(Credentials credentials) {
+    Handshake(Credentials credentials, Levels levels) {
+        this.levels = levels;
         this.credentials = credentials;
     }
 
     Challenge challenge() {
-        return new Challenge(PROTOCOL, credentials.clusterId(), nonce(), zone().tag());
+        return new Challenge(PROTOCOL, credentials.clusterId(), nonce(), zone().tag(), levels);
     }
 
     Zone zone() {
         return credentials.zone();
     }
 
-    /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
-    static void checkProtocol(int theirs) {
-        if (theirs < PROTOCOL) {
+    int highestLevel() {
+        return levels.highest();
+    }
+
+    /** The level that a connection's messages go at. Throws a {@code DENIED} failure if the two releases share none. */
+    int levelWith(int protocol, @Nullable Levels theirs) {
+        if (protocol < PROTOCOL || theirs == null) {
             throw denied(
-                    "shardlog " + EARLIER_RELEASES.get(Math.max(0, theirs))
+                    "shardlog " + EARLIER_RELEASES.get(Math.clamp(protocol, 0, EARLIER_RELEASES.size() - 1))
                             + " cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
         }
+        return levels.sharedWith(theirs)
+                .orElseThrow(() -> denied("shardlog " + Printable.line(theirs.release()) + " and " + levels.release()
+                        + " share no format level; upgrade nodes and Java clients one release at a time"));
     }
 
     Response respond(Challenge challenge) {
         if (welcomedBy != null && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < PROTOCOL)) {
             throw Failure.unknown("it belongs to another cluster, or is of an earlier release");
         }
-        checkProtocol(challenge.protocol());
+        var _ = levelWith(challenge.protocol(), challenge.levels());
         if (!credentials.isNode()) {
             return new Response(
-                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag());
+                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag(), levels);
         }
         if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");
@@ -94,7 +116,8 @@ final class Handshake {
                 true,
                 nonce,
                 proof(credentials.secrets().getFirst(), "dialer", challenge, nonce),
-                zone().tag());
+                zone().tag(),
+                levels);
     }
 
     Welcome admitNode(Challenge challenge, Response response) {

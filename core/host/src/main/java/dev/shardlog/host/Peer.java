@@ -57,6 +57,10 @@ final class Peer {
     private final Backlog.Share backlog;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private final Map<Long, Connection.Outgoing> unsent = new LinkedHashMap<>();
+
+    /** The requests that were encoded before the handshake told their level. */
+    private final Map<Long, Request<?>> early = new LinkedHashMap<>();
+
     private long lastCall;
 
     private @Nullable Line line;
@@ -78,20 +82,59 @@ final class Peer {
     /** Throws a {@link Failure} if the request is refused before it is queued. */
     <R> void call(Request<R> request, Duration timeout, Consumer<R> earlyParts, CompletableFuture<R> result) {
         long id = ++lastCall;
-        ByteBuf frame = Frames.encode(Frames.REQUEST, id, request);
-        if (calls.size() >= MAX_CALLS || !backlog.admit(frame.readableBytes())) {
-            frame.release();
-            throw new Failure(Failure.Kind.OVERLOADED, "too much is queued for " + address);
+        if (calls.size() >= MAX_CALLS) {
+            throw overloaded();
+        }
+        if (line != null && line.welcomed) {
+            queue(id, request, line.level);
+        } else {
+            queue(id, request, dialer.handshake().highestLevel());
+            early.put(id, request);
         }
         long deadlineNs = loop.nowNs() + timeout.toNanos();
         calls.put(id, new Call<>(Wire.answerType(request.getClass()), deadlineNs, earlyParts, result));
-        unsent.put(id, new Connection.Outgoing(frame, request instanceof Request.CarriesLog));
         sweepBy(deadlineNs);
         if (line == null) {
             line = new Line();
             loop.schedule(Duration.ofNanos(Math.max(0, redialAtNs - loop.nowNs())), line::dial);
         }
         line.pump();
+    }
+
+    private void queue(long id, Request<?> request, int level) {
+        ByteBuf frame = Frames.encode(Frames.REQUEST, id, request, level);
+        if (!backlog.admit(frame.readableBytes())) {
+            frame.release();
+            throw overloaded();
+        }
+        unsent.put(id, new Connection.Outgoing(frame, request instanceof Request.CarriesLog));
+    }
+
+    private void unqueue(long id) {
+        Connection.Outgoing waiting = unsent.remove(id);
+        if (waiting != null) {
+            backlog.remove(waiting.frame().readableBytes());
+            waiting.frame().release();
+        }
+    }
+
+    private Failure overloaded() {
+        return new Failure(Failure.Kind.OVERLOADED, "too much is queued for " + address);
+    }
+
+    /** Encodes the waiting requests again, in their order, if the peer turns out to be of the previous release. */
+    private void requeueAt(int level) {
+        if (level < dialer.handshake().highestLevel()) {
+            early.forEach((id, request) -> {
+                unqueue(id);
+                try {
+                    queue(id, request, level);
+                } catch (Failure refusal) {
+                    loop.execute(() -> fail(List.of(id), refusal));
+                }
+            });
+        }
+        early.clear();
     }
 
     private void sweepBy(long deadlineNs) {
@@ -123,11 +166,8 @@ final class Peer {
 
     private void fail(List<Long> ids, Failure failure) {
         for (Long id : ids) {
-            Connection.Outgoing waiting = unsent.remove(id);
-            if (waiting != null) {
-                backlog.remove(waiting.frame().readableBytes());
-                waiting.frame().release();
-            }
+            unqueue(id);
+            early.remove(id);
             Call<?> call = calls.remove(id);
             if (call != null) {
                 call.result().completeExceptionally(failure);
@@ -158,6 +198,7 @@ final class Peer {
         private @Nullable Response response;
         private final BooleanSupplier authoritiesHold = dialer.handshake().authoritiesHold();
         private boolean welcomed;
+        private int level;
 
         Line() {
             super(loop);
@@ -221,6 +262,8 @@ final class Peer {
                 Response given = response;
                 trustWhile(() -> !given.node()
                         || (authoritiesHold.getAsBoolean() && dialer.handshake().isFromNode(asked, given, welcome)));
+                level = dialer.handshake().levelWith(asked.protocol(), asked.levels());
+                requeueAt(level);
                 welcomed = true;
                 warned = false;
                 redialGapNs = FIRST_REDIAL_NS;

@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Invariants;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
@@ -31,12 +32,16 @@ public final class SocketNetwork implements Network {
 
     /** Until {@link #listen} it only makes calls. */
     public SocketNetwork(EventLoop loop, Credentials credentials) {
+        this(loop, credentials, Levels.OWN);
+    }
+
+    SocketNetwork(EventLoop loop, Credentials credentials, Levels levels) {
         this.loop = loop;
         this.clients = new ClientConnections(credentials::identify);
         this.dialer = new Peer.Dialer(
                 loop,
                 credentials.tls(),
-                new Handshake(credentials),
+                new Handshake(credentials, levels),
                 credentials.isNode(),
                 loop.worker("resolver"),
                 new Backlog(HeapPlan.OF_THIS_PROCESS.backlogBytes()),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Compact;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Wire;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -29,7 +30,7 @@ final class AttachedArraysTest {
     void aNodeThatSkipsANewerVersionsLargeArrayStillGetsTheOnesItKnows() {
         Newer sent = new Newer(filled(9000, 1), filled(5000, 2));
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        List<byte[]> arrays = Wire.encode(sent, out);
+        List<byte[]> arrays = Wire.encode(sent, Levels.OWN.highest(), out);
         assertThat(arrays).hasSize(2);
         int length = out.size();
         arrays.forEach(out::writeBytes);
@@ -43,7 +44,7 @@ final class AttachedArraysTest {
     void aCompactMessageTakesExactlyTheLargeArraysThatFollowIt() {
         Three sent = new Three(filled(90_000, 1), filled(50, 2), filled(70_000, 3));
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        List<byte[]> arrays = Wire.encode(sent, out);
+        List<byte[]> arrays = Wire.encode(sent, Levels.OWN.highest(), out);
         assertThat(arrays).hasSize(2);
         int length = out.size();
         arrays.forEach(out::writeBytes);

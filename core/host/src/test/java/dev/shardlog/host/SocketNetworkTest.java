@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Failure.Kind;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -40,8 +41,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SocketNetworkTest {
     private static final Duration PATIENT = Duration.ofSeconds(50);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
-    private static final Handshake.Response CLIENT_HELLO =
-            new Handshake.Response(Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8), Zone.UNNAMED);
+    private static final Handshake.Response CLIENT_HELLO = new Handshake.Response(
+            Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8), Zone.UNNAMED, Levels.OWN);
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
@@ -322,13 +323,13 @@ class SocketNetworkTest {
     })
     void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
             throws IOException {
-        try (Socket old =
-                greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED))) {
+        try (Socket old = greet(
+                address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED, null))) {
             assertThat(new String(old.getInputStream().readAllBytes(), UTF_8))
                     .contains("DENIED", "shardlog " + release);
         }
-        assertThatThrownBy(() -> new Handshake(NODE)
-                        .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED)))
+        assertThatThrownBy(() -> new Handshake(NODE, Levels.OWN)
+                        .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED, null)))
                 .hasMessageContaining("shardlog " + release);
     }
 

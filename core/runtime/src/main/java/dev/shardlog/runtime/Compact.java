@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 
 /**
  * Has {@link Wire} encode a request or an answer, and all within it, by position and not by name. That is several times
- * cheaper, but no field can be added without a new message. So it is for the most frequent messages, and never for what is
+ * cheaper, but each level has a form of its own. So it is for the most frequent messages, and never for what is
  * stored.
  */
 @Retention(RetentionPolicy.RUNTIME)

@@ -7,16 +7,14 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one {@link Compact} type.
+ * Encodes one {@link Compact} type at one {@linkplain Levels level}, without all that is {@link Since} a later one.
  *
  * <pre>
  * message      | fingerprint | record |
@@ -28,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * others       the count, and then the bytes, the elements, or the keys and values in turn
  * </pre>
  *
- * The fingerprint covers every name and type within, so a node of another release refuses what it would misread.
+ * The fingerprint covers every name and type within, so it tells a receiver which level's form this is, or that it has none for it.
  */
 final class CompactCodec {
     private static final Map<Class<?>, CompactForm> PLAIN = Map.of(
@@ -39,11 +37,13 @@ final class CompactCodec {
             long[].class, CompactForm.of(long[].class, CompactOutput::numbers, CompactInput::numbers));
 
     private final Map<Class<?>, CompactForm> records = new HashMap<>();
+    private final int level;
     private final CompactForm root;
     private int fingerprint;
 
     /** Throws if something within the type has no form. */
-    CompactCodec(Class<?> type) {
+    CompactCodec(Class<?> type, int level) {
+        this.level = level;
         try {
             this.root = recordOf(type);
         } catch (ReflectiveOperationException hidden) {
@@ -62,12 +62,13 @@ final class CompactCodec {
         }
     }
 
-    Object decode(byte[] bytes, int offset, int length, int attachedBytes) {
+    int fingerprint() {
+        return fingerprint;
+    }
+
+    /** Reads what follows the fingerprint. */
+    Object decode(CompactInput in) {
         try {
-            CompactInput in = new CompactInput(bytes, offset, length, attachedBytes);
-            if (in.number() != fingerprint) {
-                throw CompactInput.malformed("it has the fields of another release");
-            }
             Object value = root.read(in);
             in.requireEnd();
             return value;
@@ -89,12 +90,12 @@ final class CompactCodec {
             return recordOf(raw);
         }
         if (raw.isEnum()) {
-            note(Arrays.toString(raw.getEnumConstants()));
-            return CompactForm.constant(List.of(raw.getEnumConstants()));
+            List<Enum<?>> constants = Gates.constantsAt(level, raw);
+            note(constants.stream().map(Enum::name).toList());
+            return CompactForm.constant(constants);
         }
         if (raw.isSealed()) {
-            List<Class<?>> kinds = recordsOf(raw)
-                    .distinct()
+            List<Class<?>> kinds = Gates.kindsAt(level, raw).stream()
                     .sorted(Comparator.comparing(Wire::nameOf))
                     .toList();
             List<CompactForm> forms = new ArrayList<>();
@@ -118,12 +119,6 @@ final class CompactCodec {
         return plain;
     }
 
-    private static Stream<Class<?>> recordsOf(Class<?> type) {
-        return type.isSealed()
-                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(CompactCodec::recordsOf)
-                : Stream.of(type);
-    }
-
     /** A record may hold its own type, so it is listed before its components are looked at. */
     private CompactForm recordOf(Class<?> type) throws ReflectiveOperationException {
         CompactForm known = records.get(type);
@@ -132,10 +127,14 @@ final class CompactCodec {
         }
         RecordComponent[] components = type.getRecordComponents();
         CompactForm[] forms = new CompactForm[components.length];
-        CompactForm form = RecordForms.of(type, forms);
+        CompactForm form = RecordForms.of(type, level, forms);
         records.put(type, form);
         for (int i = 0; i < components.length; i++) {
             RecordComponent component = components[i];
+            if (Gates.since(component) > level) {
+                forms[i] = CompactForm.absent(Gates.unused(component));
+                continue;
+            }
             boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
             note(component.getName() + nullable);
             if (RecordForms.isPrimitive(component.getType())) {

@@ -36,6 +36,11 @@ public abstract class CompactForm {
         };
     }
 
+    /** That of a component which its level lacks. It takes no bytes. */
+    static CompactForm absent(@Nullable Object unused) {
+        return of(Object.class, (out, value) -> {}, in -> unused);
+    }
+
     static CompactForm constant(List<?> constants) {
         return of(
                 Object.class,

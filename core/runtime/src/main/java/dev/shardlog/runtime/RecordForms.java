@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
@@ -50,31 +51,38 @@ final class RecordForms {
     private static final ClassValue<Class<?>> CLASSES = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> type) {
-            try {
-                return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                        .defineHiddenClass(
-                                new RecordForms(type).classFile(), true, MethodHandles.Lookup.ClassOption.NESTMATE)
-                        .lookupClass();
-            } catch (IllegalAccessException hidden) {
-                throw new IllegalArgumentException(type + " has no compact form", hidden);
-            }
+            return define(type, Integer.MAX_VALUE);
         }
     };
 
     private final ClassDesc record;
     private final ClassDesc made;
     private final RecordComponent[] components;
+    private final int level;
 
-    private RecordForms(Class<?> type) {
+    private RecordForms(Class<?> type, int level) {
+        this.level = level;
         this.record = descOf(type);
         this.made = ClassDesc.of(type.getName() + "$Form");
         this.components = type.getRecordComponents();
     }
 
     /** @param forms for each component that is no primitive. They may be filled in later, but before the first use */
-    static CompactForm of(Class<?> type, CompactForm[] forms) throws ReflectiveOperationException {
-        return (CompactForm)
-                CLASSES.get(type).getConstructor(CompactForm[].class).newInstance((Object) forms);
+    static CompactForm of(Class<?> type, int level, CompactForm[] forms) throws ReflectiveOperationException {
+        boolean whole = Arrays.stream(type.getRecordComponents()).allMatch(each -> Gates.since(each) <= level);
+        Class<?> made = whole ? CLASSES.get(type) : define(type, level);
+        return (CompactForm) made.getConstructor(CompactForm[].class).newInstance((Object) forms);
+    }
+
+    private static Class<?> define(Class<?> type, int level) {
+        try {
+            return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .defineHiddenClass(
+                            new RecordForms(type, level).classFile(), true, MethodHandles.Lookup.ClassOption.NESTMATE)
+                    .lookupClass();
+        } catch (IllegalAccessException hidden) {
+            throw new IllegalArgumentException(type + " has no compact form", hidden);
+        }
     }
 
     static boolean isPrimitive(Class<?> type) {
@@ -105,6 +113,9 @@ final class RecordForms {
         code.aload(2).checkcast(record).astore(2);
         for (int i = 0; i < components.length; i++) {
             Class<?> type = components[i].getType();
+            if (Gates.since(components[i]) > level) {
+                continue;
+            }
             if (!isPrimitive(type)) {
                 loadForm(code, i);
             }
@@ -122,7 +133,9 @@ final class RecordForms {
         code.new_(record).dup();
         for (int i = 0; i < components.length; i++) {
             Class<?> type = components[i].getType();
-            if (isPrimitive(type)) {
+            if (isPrimitive(type) && Gates.since(components[i]) > level) {
+                code.iconst_0().conversion(TypeKind.INT, TypeKind.from(type).asLoadable());
+            } else if (isPrimitive(type)) {
                 code.aload(1).invokevirtual(INPUT, methodFor(type), MethodTypeDesc.of(descOf(type)));
             } else {
                 loadForm(code, i).aload(1).invokevirtual(FORM, "read", READ).checkcast(descOf(type));

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
@@ -20,7 +19,7 @@ import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationFeature;
 
 /**
- * Encodes records as CBOR, for messages and for stored state. Fields go by name, so a later version may add some. Bulk
+ * Encodes records as CBOR, for messages and for stored state. Fields go by name, and a later level adds some with {@link Since}. Bulk
  * data travels in {@code byte[]} fields that have layouts of their own. The most frequent messages are {@link Compact} instead.
  */
 public final class Wire {
@@ -46,31 +45,37 @@ public final class Wire {
         }
     };
 
-    private static final ClassValue<Optional<CompactCodec>> COMPACT = new ClassValue<>() {
+    private static final ClassValue<LevelForms> FORMS = new ClassValue<>() {
         @Override
-        protected Optional<CompactCodec> computeValue(Class<?> type) {
-            return type.isAnnotationPresent(Compact.class) ? Optional.of(new CompactCodec(type)) : Optional.empty();
+        protected LevelForms computeValue(Class<?> type) {
+            return new LevelForms(type);
         }
     };
 
     private Wire() {}
 
+    /** Encodes a value with all that it uses, whatever level that takes. */
     public static byte[] encode(Object value) {
-        Optional<CompactCodec> compact = COMPACT.get(value.getClass());
-        if (compact.isEmpty()) {
+        return encode(value, Integer.MAX_VALUE);
+    }
+
+    /** Throws a retryable {@link Failure} if the value uses something that is {@link Since} a later level. */
+    public static byte[] encode(Object value, int level) {
+        CompactCodec compact = FORMS.get(value.getClass()).codecFor(value, level);
+        if (compact == null) {
             return CBOR.writeValueAsBytes(value);
         }
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        compact.get().encode(value, out, null);
+        compact.encode(value, out, null);
         return out.toByteArray();
     }
 
-    /** Writes a message without its large arrays, and returns those, to be sent after it as they are. */
-    public static List<byte[]> encode(Object value, OutputStream out) {
-        Optional<CompactCodec> compact = COMPACT.get(value.getClass());
+    /** Like the above, but leaves out the large arrays, and returns those, to be sent after it as they are. */
+    public static List<byte[]> encode(Object value, int level, OutputStream out) {
+        CompactCodec compact = FORMS.get(value.getClass()).codecFor(value, level);
         List<byte[]> attached = new ArrayList<>(0);
-        if (compact.isPresent()) {
-            compact.get().encode(value, out, attached);
+        if (compact != null) {
+            compact.encode(value, out, attached);
             return attached;
         }
         CBOR.writer()
@@ -83,16 +88,16 @@ public final class Wire {
         return type.cast(decode(bytes, 0, bytes.length, type));
     }
 
-    /** Throws a {@link Failure} of kind {@code INVALID} unless the bytes hold such a value. */
+    /** Throws a {@link Failure} of kind {@code INVALID} unless the bytes hold such a value, or a retryable one if they are of an unknown level. */
     public static Object decode(byte[] bytes, int offset, int length, Type type) {
         return decode(bytes, offset, length, 0, type);
     }
 
     /** Like the above, for a message that is followed by {@code attachedBytes} of its large arrays. */
     public static Object decode(byte[] bytes, int offset, int length, int attachedBytes, Type type) {
-        Optional<CompactCodec> compact = type instanceof Class<?> raw ? COMPACT.get(raw) : Optional.empty();
-        if (compact.isPresent()) {
-            return compact.get().decode(bytes, offset, length, attachedBytes);
+        LevelForms forms = type instanceof Class<?> raw ? FORMS.get(raw) : null;
+        if (forms != null && forms.isCompact()) {
+            return forms.decode(new CompactInput(bytes, offset, length, attachedBytes));
         }
         try {
             Object value = attachedBytes == 0
@@ -114,14 +119,17 @@ public final class Wire {
 
     /** Builds the codecs of a request and its answer now, which would otherwise delay the first such message. */
     public static void prepare(Class<?> request) {
-        prepare(CBOR.constructType(request), new HashSet<>());
-        prepare(CBOR.constructType(answerType(request)), new HashSet<>());
+        for (Type message : List.of(request, answerType(request))) {
+            JavaType type = CBOR.constructType(message);
+            var _ = FORMS.get(type.getRawClass());
+            prepare(type, new HashSet<>());
+        }
     }
 
     /** Jackson finds the codecs of a collection's elements and of subtypes only when it meets them. */
     private static void prepare(JavaType type, Set<JavaType> seen) {
         Class<?> raw = type.getRawClass();
-        if (!seen.add(type) || COMPACT.get(raw).isPresent()) {
+        if (!seen.add(type) || raw.isAnnotationPresent(Compact.class)) {
             return;
         }
         CBOR.readerFor(type);

@@ -1,5 +1,6 @@
 package dev.shardlog.runtime;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -11,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * Names the kinds of a sealed type by their {@link WireName}, and makes decoding refuse a null or missing component of a record, or a null element of one, unless its type allows
  * that. So decoded records keep the promise that the compiler checks for all others. A component that older data lacks says what
- * stands in for it with {@link JsonSetter}.
+ * stands in for it with {@link JsonSetter}. One that is {@link Since} a level is omitted while it is unused, so that the bytes are the earlier
+ * level's.
  */
 public final class WireRules extends JacksonAnnotationIntrospector {
     @Override
@@ -38,6 +41,26 @@ public final class WireRules extends JacksonAnnotationIntrospector {
         return super.findSetterInfo(config, annotated);
     }
 
+    @Override
+    public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
+        if (annotated instanceof AnnotatedMember member
+                && member.getDeclaringClass().isRecord()) {
+            for (RecordComponent component : member.getDeclaringClass().getRecordComponents()) {
+                if (component.getName().equals(member.getName()) && Gates.since(component) > 0) {
+                    return JsonInclude.Value.empty().withValueInclusion(whileUsed(component));
+                }
+            }
+        }
+        return super.findPropertyInclusion(config, annotated);
+    }
+
+    private static JsonInclude.Include whileUsed(RecordComponent component) {
+        if (Gates.unused(component) == null) {
+            return JsonInclude.Include.NON_NULL;
+        }
+        return component.getType().isPrimitive() ? JsonInclude.Include.NON_DEFAULT : JsonInclude.Include.NON_EMPTY;
+    }
+
     private static JsonSetter.Value rulesFor(RecordComponent component) {
         if (component.getType().isPrimitive() || component.getType() == Optional.class) {
             return JsonSetter.Value.empty();
@@ -45,8 +68,9 @@ public final class WireRules extends JacksonAnnotationIntrospector {
         AnnotatedType type = component.getAnnotatedType();
         boolean nullElements = type instanceof AnnotatedParameterizedType generic
                 && Arrays.stream(generic.getAnnotatedActualTypeArguments()).anyMatch(WireRules::isNullable);
+        Nulls missing = Gates.since(component) > 0 ? Nulls.AS_EMPTY : Nulls.FAIL;
         return JsonSetter.Value.construct(
-                isNullable(type) ? Nulls.DEFAULT : Nulls.FAIL, nullElements ? Nulls.DEFAULT : Nulls.FAIL);
+                isNullable(type) ? Nulls.DEFAULT : missing, nullElements ? Nulls.DEFAULT : Nulls.FAIL);
     }
 
     private static boolean isNullable(AnnotatedType type) {

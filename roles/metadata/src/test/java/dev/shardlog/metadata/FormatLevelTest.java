@@ -13,6 +13,7 @@ import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Gates;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import java.util.ArrayList;
@@ -22,12 +23,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Upgrades node by node to a made-up release, whose level 5 brings the command {@code Exclude}. */
+/** Upgrades node by node to a made-up release, whose level brings the command {@code Exclude}. */
 final class FormatLevelTest {
-    private static final Release NEXT = new Release(5, Map.of(OrderCommand.Exclude.class, 5));
+    private static final int NOW = Release.CURRENT.format();
+    private static final int THEN = NOW + 1;
     private static final Command NEW_COMMAND =
             new Command.Signed("operator", 0, new Command.Noted("excluded", new OrderCommand.Exclude("objects", true)));
-    private static final Command RAISE = new SettingsCommand.Configure(5, null);
+    private static final Release NEXT = new Release(THEN, command -> command.equals(NEW_COMMAND) ? THEN : 0);
+    private static final Command RAISE = new SettingsCommand.Configure(THEN, null);
 
     private final Rig rig = Rig.running(1, 3);
     private final Map<String, SimNode> writers = new TreeMap<>();
@@ -63,28 +66,29 @@ final class FormatLevelTest {
         MetadataClient old = startWriter("w1", Release.CURRENT);
         MetadataClient upgraded = startWriter("w2", NEXT);
         for (int member = 0; member < 3; member++) {
-            assertRefused(upgraded, NEW_COMMAND, "needs format 5");
+            assertRefused(upgraded, NEW_COMMAND, "needs format " + THEN);
             assertRefused(upgraded, RAISE, "m2, w1; upgrade");
             startMember(member, rig.nodes[member].disk(), NEXT);
             rig.write(member % 2 == 0 ? old : upgraded, 20L * member, 20L * member + 20);
             assertThat(rig.world.await(old.sync())).isEqualTo(rig.world.await(upgraded.sync()));
         }
-        assertRefused(old, NEW_COMMAND, "needs format 5");
+        assertRefused(old, NEW_COMMAND, "needs format " + THEN);
         requireNonNull(writers.get("w1")).kill();
         rig.runMillis(5000);
         assertRefused(upgraded, RAISE, "not known to w1;");
 
         startWriter("w1", NEXT);
-        assertThat(rig.world.await(upgraded.commit(RAISE)).format()).isEqualTo(5);
+        assertThat(rig.world.await(upgraded.commit(RAISE)).format()).isEqualTo(THEN);
         assertThat(rig.world
                         .await(upgraded.commit(NEW_COMMAND))
                         .backend("objects")
                         .excluded())
                 .isTrue();
-        assertRefused(upgraded, new SettingsCommand.Configure(4, null), "cannot be lowered");
+        assertRefused(upgraded, new SettingsCommand.Configure(NOW, null), "cannot be lowered");
         assertThat(stops).isEmpty();
 
-        String refusal = "this cluster is at format 5, and this release of shardlog knows formats up to 4";
+        String refusal =
+                "this cluster is at format " + THEN + ", and this release of shardlog knows formats up to " + NOW;
         startWriter("w1", Release.CURRENT);
         assertThatThrownBy(() -> startMember(0, rig.nodes[0].disk(), Release.CURRENT))
                 .hasMessageContaining(refusal);
@@ -95,5 +99,12 @@ final class FormatLevelTest {
                 .hasSize(2)
                 .allMatch(stop -> String.valueOf(stop.getMessage()).contains(refusal));
         assertThat(rig.world.await(upgraded.sync()).fences()).hasSize(60);
+    }
+
+    @Test
+    void aReleaseJoinsNoClusterWhoseLastUpgradeIsUnfinished() {
+        MetadataClient early = startWriter("w1", new Release(THEN + 1, Gates::levelOf));
+        assertRefused(early, Command.Put.NOTHING, "run 'shardlog set format=latest' on the previous release first");
+        assertThat(rig.world.await(early.sync()).members()).doesNotContainKey("w1");
     }
 }

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Gates;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,7 +113,8 @@ final class OldLogTest {
         rig.write(rig.client(), 0, 1);
         rig.settle();
 
-        assertThatThrownBy(() -> MemberStore.read(rig.nodes[0].disk(), new Release(Release.FIRST_FORMAT, Map.of())))
+        assertThatThrownBy(
+                        () -> MemberStore.read(rig.nodes[0].disk(), new Release(Release.FIRST_FORMAT, Gates::levelOf)))
                 .hasMessageContaining("this cluster is at format 4");
     }
 

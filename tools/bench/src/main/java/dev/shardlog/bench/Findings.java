@@ -7,6 +7,7 @@ import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +47,7 @@ public record Findings(
     public void write(Path file) throws IOException {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
             out.write(HEADER);
-            Wire.encode(this, out);
+            Wire.encode(this, Levels.OWN.highest(), out);
         }
     }
 

@@ -18,11 +18,11 @@ final class DetourMessages {
     @WireName("detour.forward")
     record Forward(Address to, Wrapped wrapped, long timeoutMillis) implements Request<byte[]> {}
 
-    /** An encoded request under its {@link WireName}. The answer is encoded too. */
+    /** An encoded request under its {@link WireName}. The answer is encoded too, at the same level. */
     @WireName("detour.wrapped")
-    record Wrapped(String name, byte[] request) implements Request<byte[]> {
-        static Wrapped of(Request<?> request) {
-            return new Wrapped(Wire.nameOf(request.getClass()), Wire.encode(request));
+    record Wrapped(String name, int level, byte[] request) implements Request<byte[]> {
+        static Wrapped of(Request<?> request, int level) {
+            return new Wrapped(Wire.nameOf(request.getClass()), level, Wire.encode(request, level));
         }
     }
 }

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 public final class NodeDetourServer implements Network {
     private final Network network;
     private final Metadata metadata;
-    private final Map<String, Handler<byte[], byte[]>> handlers = new HashMap<>();
+    private final Map<String, Handler<Wrapped, byte[]>> handlers = new HashMap<>();
 
     private NodeDetourServer(Network network, Metadata metadata) {
         this.network = network;
@@ -50,9 +50,18 @@ public final class NodeDetourServer implements Network {
         network.serveInParts(type, handler);
         handlers.put(
                 Wire.nameOf(type),
-                (bytes, earlyParts) -> handler.answer(
-                                Wire.decode(bytes, type), part -> earlyParts.accept(Wire.encode(part)))
-                        .thenApply(Wire::encode));
+                (wrapped, earlyParts) -> handler.answer(
+                                Wire.decode(wrapped.request(), type), part -> earlyParts.accept(encode(part, wrapped)))
+                        .thenApply(answer -> encode(answer, wrapped)));
+    }
+
+    /** An answer that is too new for its caller comes after the request has taken effect. */
+    private static byte[] encode(Object answer, Wrapped asked) {
+        try {
+            return Wire.encode(answer, asked.level());
+        } catch (Failure tooNew) {
+            throw Failure.unknown(tooNew.getMessage());
+        }
     }
 
     private CompletableFuture<byte[]> forward(Forward forward, Consumer<byte[]> earlyParts) {
@@ -64,10 +73,10 @@ public final class NodeDetourServer implements Network {
     }
 
     private CompletableFuture<byte[]> unwrap(Wrapped wrapped, Consumer<byte[]> earlyParts) {
-        Handler<byte[], byte[]> handler = handlers.get(wrapped.name());
+        Handler<Wrapped, byte[]> handler = handlers.get(wrapped.name());
         if (handler == null) {
             throw Failure.retryable("the node does not serve " + wrapped.name() + " by a detour");
         }
-        return handler.answer(wrapped.request(), earlyParts);
+        return handler.answer(wrapped, earlyParts);
     }
 }

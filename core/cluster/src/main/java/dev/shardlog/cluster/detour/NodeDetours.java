@@ -8,6 +8,7 @@ import dev.shardlog.cluster.detour.DetourMessages.Ping;
 import dev.shardlog.cluster.detour.DetourMessages.Wrapped;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -211,7 +212,14 @@ public final class NodeDetours implements Network {
             if (by.equals(peer)) {
                 return network.call(peer, request, timeout, earlyParts);
             }
-            Forward forward = new Forward(peer, Wrapped.of(request), timeout.toMillis());
+            // No handshake tells what the peer knows, but every node knows the cluster's level.
+            int level = Math.max(metadata.state().format(), Levels.OWN.least());
+            Forward forward;
+            try {
+                forward = new Forward(peer, Wrapped.of(request, level), timeout.toMillis());
+            } catch (Failure tooNew) {
+                return loop.sleep(Duration.ZERO).thenCompose(later -> CompletableFuture.failedFuture(tooNew));
+            }
             return network.call(by, forward, timeout, part -> earlyParts.accept(answerTo(request, part)))
                     .thenApply(answer -> answerTo(request, answer));
         }

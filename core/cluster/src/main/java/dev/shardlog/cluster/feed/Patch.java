@@ -19,7 +19,7 @@ public record Patch(long version, int format, long checksum, byte[] rows) {
     public record Step(Patch patch, CheckedState after) {}
 
     public static Step between(CheckedState before, ClusterState after) {
-        byte[] rows = Wire.encode(Rows.between(before.state(), after));
+        byte[] rows = Wire.encode(Rows.between(before.state(), after), after.format());
         // What the others will decode is what counts, so the leader goes on from that too.
         CheckedState made = new Patch(after.version(), after.format(), 0, rows).applyTo(before);
         return new Step(new Patch(after.version(), after.format(), made.checksum(), rows), made);
