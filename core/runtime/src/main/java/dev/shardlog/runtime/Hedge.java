@@ -49,6 +49,11 @@ public final class Hedge<P> {
             return false;
         }
 
+        /** Whether the first peer counts as having failed when another answers before it. */
+        default boolean failsByLosing() {
+            return true;
+        }
+
         /** Takes what to run if the caller learns, sooner than the usual delay would show it, that the answer is overdue. */
         default void whenOverdue(Runnable hurry) {}
     }
@@ -190,7 +195,7 @@ public final class Hedge<P> {
                 stopTimers();
                 usualNs += (loop.nowNs() - sentNs - usualNs) / MEMORY;
                 P first = order.getFirst();
-                if (!peer.equals(first) && !refusals.containsKey(first)) {
+                if (attempt.failsByLosing() && !peer.equals(first) && !refusals.containsKey(first)) {
                     health.failed(first, "another answered first");
                 }
                 result.complete(answer);

@@ -169,6 +169,7 @@ public final class Indexer {
                 open -> searchable(open.targets(), open.indexes(), open.evenIfLagging(), Long.MAX_VALUE)
                         .thenCompose(replicas -> searches.pin(open, replicas)));
         searches.pins().serveOn(served);
+        served.serve(IndexerMessages.CancelSearch.class, searches::cancel);
         served.serve(IndexerMessages.Analyze.class, searches::analyze);
         served.serve(
                 IndexerMessages.LookUpWords.class,

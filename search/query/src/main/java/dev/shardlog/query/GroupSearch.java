@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One search's messages to one group of partitions, and what that has found. */
 final class GroupSearch {
+    private interface Message<R> {
+        Request<R> of(IndexerMessages.Asker ticketed, boolean again);
+    }
+
     private final ClusterState state;
     private final ReplicaSelector selector;
     private final Scatter.Group group;
@@ -68,11 +72,17 @@ final class GroupSearch {
         return parts;
     }
 
-    private <R> CompletableFuture<R> ask(ReplicaSelector.Question<R> question) {
+    private <R> CompletableFuture<R> ask(Message<R> message) {
+        IndexerMessages.Asker ticketed = asker.withTicket(selector.drawTicket());
         return selector.inOrder(state.layout(), group.replicas(), new ReplicaSelector.Question<>() {
             @Override
             public Request<R> ask(boolean again) {
-                return question.ask(again);
+                return message.of(ticketed, again);
+            }
+
+            @Override
+            public Request<Done> cancellation() {
+                return new IndexerMessages.CancelSearch(ticketed.token(), ticketed.ticket());
             }
 
             @Override
@@ -88,7 +98,7 @@ final class GroupSearch {
     }
 
     CompletableFuture<Statistics> survey(Search search) {
-        return ask(again -> new IndexerMessages.SurveyPartitions(group.targets(), search, asker, again))
+        return ask((ticketed, again) -> new IndexerMessages.SurveyPartitions(group.targets(), search, ticketed, again))
                 .thenApply(answer -> {
                     memory.add(answer.statistics().bytes());
                     lagMillis.accumulate(answer.lagMillis());
@@ -126,8 +136,8 @@ final class GroupSearch {
     }
 
     private CompletableFuture<Done> search(Search wanted, @Nullable Statistics statistics, boolean drafting) {
-        return ask(again -> new IndexerMessages.SearchPartitions(
-                        group.targets(), wanted, statistics, drafting, asker, again))
+        return ask((ticketed, again) -> new IndexerMessages.SearchPartitions(
+                        group.targets(), wanted, statistics, drafting, ticketed, again))
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
                     lagMillis.accumulate(answer.lagMillis());
@@ -178,7 +188,8 @@ final class GroupSearch {
     /** A hit's document as it is now. */
     CompletableFuture<IndexerMessages.Found> get(String index, String id) {
         int shard = Write.shardOf(Names.nameOf(index), id, state.shards().size());
-        return ask(again -> new IndexerMessages.GetDocument(shard, 0, index, id, IndexerMessages.GetDocument.ANY_SIZE));
+        return ask((ticketed, again) ->
+                new IndexerMessages.GetDocument(shard, 0, index, id, IndexerMessages.GetDocument.ANY_SIZE));
     }
 
     /** Replaces a part by one that has more of its sources. */

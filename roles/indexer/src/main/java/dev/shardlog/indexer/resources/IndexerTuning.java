@@ -59,7 +59,7 @@ public record IndexerTuning(
                 Duration.ofMillis(250),
                 plan.bufferBytes(),
                 plan.cacheBytes(),
-                Math.clamp(Math.ceilDiv(3 * cores, 4), 2, 16),
+                Math.max(2, cores),
                 8 << 20,
                 plan.common().searchBytes(),
                 plan.fieldBytes(),

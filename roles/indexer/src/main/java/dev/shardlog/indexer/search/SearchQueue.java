@@ -25,15 +25,7 @@ final class SearchQueue {
 
     private static final double LONGEST_HEALTHY_NS = Duration.ofMillis(500).toNanos();
 
-    /** An overloaded token is starved once a period serves less than this share of what is usual for it. */
-    private static final double STARVED_SHARE = 0.8;
-
-    /** It then counts as starved for so many periods. */
-    private static final int STARVED_PERIODS = 5;
-
-    private static final double USUAL_KEPT = 0.9;
-
-    record Waiting(long sinceNs, CompletableFuture<Worker> worker) {}
+    record Waiting(long sinceNs, long ticket, CompletableFuture<Worker> worker) {}
 
     final Deque<Waiting> waiting = new ArrayDeque<>();
 
@@ -52,12 +44,6 @@ final class SearchQueue {
     /** The searches that have begun lately. */
     private double recent;
 
-    /** The searches that have begun in this period, and the fading peak of that over periods with no overload. */
-    private int begun;
-
-    private double usual;
-    private int starvedPeriods;
-
     SearchQueue(Loop loop) {
         this.overload = new StandingQueue(loop);
     }
@@ -66,7 +52,6 @@ final class SearchQueue {
     double begin() {
         running++;
         recent++;
-        begun++;
         servedNs += meanNs;
         return meanNs;
     }
@@ -86,7 +71,7 @@ final class SearchQueue {
         double healthyNs = Math.clamp(
                 HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
         double backlog = waitNs() / healthyNs;
-        return cold ? new Load((float) backlog, false, true) : overload.update(backlog);
+        return cold ? new Load((float) backlog, false) : overload.update(backlog);
     }
 
     /** How long a new search would wait, at the present pace. */
@@ -96,19 +81,6 @@ final class SearchQueue {
 
     boolean isIdle() {
         return running == 0 && waiting.isEmpty();
-    }
-
-    /** Call it once a period. */
-    void countServed(boolean overloaded) {
-        starvedPeriods =
-                overloaded && begun < STARVED_SHARE * usual ? STARVED_PERIODS : Math.max(0, starvedPeriods - 1);
-        usual = overloaded ? usual : Math.max(begun, USUAL_KEPT * usual);
-        begun = 0;
-    }
-
-    /** Whether its queue stands because it gets less than usual, and not because it asks for more. */
-    boolean isStarved() {
-        return starvedPeriods > 0;
     }
 
     /** Halves the count of recent searches, and returns whether there is nothing left to remember. */

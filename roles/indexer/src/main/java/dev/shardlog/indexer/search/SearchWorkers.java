@@ -15,11 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that run searches. Each token has a queue, and the queues share the workers' time evenly.
+ * The workers that run searches, one for each core. Each token has a queue, and the queues share the workers' time evenly. What
+ * finds no worker waits here and not in the kernel, so the gateways hear of it at once. See journal/one-pool-one-score.md.
  *
- * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. There are also background workers, whose
- * threads give way to all others. Only those run a token that is overloaded or costly. But on full cores they hardly run, which would
- * keep it overloaded. So one that is served less than usual may have half of the ordinary workers. Indexing that is behind slows the feeds, not the searches.
+ * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. A token whose searches are far dearer than the
+ * others' runs only on a few background workers, whose threads give way to all others.
  */
 public final class SearchWorkers {
     private static final int MAX_QUEUED_PER_WORKER = 256;
@@ -27,18 +27,18 @@ public final class SearchWorkers {
     /** By then its caller has asked another replica, so running it would only make later searches late too. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
-    /** A background worker is slow on a busy machine, so a search first waits this long for an ordinary one. */
-    private static final Duration OVERFLOW_WAIT = Duration.ofMillis(10);
+    private static final int WORKERS_PER_COSTLY_SEARCH = 8;
 
     private static final Duration FADE_PERIOD = Duration.ofSeconds(1);
 
     /** See {@link #isCold}. */
     private static final int COLD_TASKS = 4000;
 
-    private static final Duration COLD_TIME_PER_WORKER = Duration.ofSeconds(4);
+    private static final Duration COLD_TIME_PER_WORKER = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final int count;
+    private final int perCostlyToken;
     private final Map<String, SearchQueue> queues = new LinkedHashMap<>();
 
     /** The last to finish comes first, since its caches are warm. */
@@ -56,23 +56,21 @@ public final class SearchWorkers {
     public static SearchWorkers cold(Loop loop, int count) {
         SearchWorkers workers = new SearchWorkers(loop, count);
         workers.coldTasksLeft = COLD_TASKS;
-        workers.coldNsLeft = COLD_TIME_PER_WORKER.toNanos() * 3 * count;
+        workers.coldNsLeft = COLD_TIME_PER_WORKER.toNanos() * count;
         return workers;
     }
 
-    /** There are {@code count} ordinary workers, and twice as many in the background. */
     public SearchWorkers(Loop loop, int count) {
         this.loop = loop;
         this.count = count;
+        this.perCostlyToken = Math.max(1, count / WORKERS_PER_COSTLY_SEARCH);
         for (int worker = 0; worker < count; worker++) {
             idle.add(loop.worker("search-" + worker));
         }
-        for (int worker = count; worker < 3 * count; worker++) {
-            idleInBackground.add(loop.backgroundWorker("search-" + worker));
+        for (int worker = 0; worker < 2 * perCostlyToken; worker++) {
+            idleInBackground.add(loop.backgroundWorker("search-" + (count + worker)));
         }
         loop.every(FADE_PERIOD, () -> {
-            queues.values()
-                    .forEach(queue -> queue.countServed(queue.load(isCold()).standing()));
             queues.values().removeIf(SearchQueue::fade);
             queues.values().forEach(queue -> queue.compareWith(queues.values()));
             dispatch();
@@ -81,12 +79,32 @@ public final class SearchWorkers {
 
     /** Unlike one worker, it runs several tasks at a time. It fails as {@code OVERLOADED} rather than run one late. */
     public Worker of(String token) {
+        return of(token, 0);
+    }
+
+    /** @param ticket names its tasks for {@link #cancel} */
+    public Worker of(String token, long ticket) {
         return new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
-                return enqueue(queues.computeIfAbsent(token, unseen -> new SearchQueue(loop)), task);
+                return enqueue(queues.computeIfAbsent(token, unseen -> new SearchQueue(loop)), ticket, task);
             }
         };
+    }
+
+    /** Fails the tasks with this ticket that have not begun. */
+    public void cancel(String token, long ticket) {
+        SearchQueue queue = queues.get(token);
+        if (queue != null) {
+            queue.waiting.stream()
+                    .filter(each -> each.ticket() == ticket)
+                    .forEach(each -> drop(each, Load.cancelled()));
+            queue.waiting.removeIf(each -> each.ticket() == ticket);
+        }
+    }
+
+    private void drop(SearchQueue.Waiting waiting, Failure failure) {
+        loop.execute(() -> waiting.worker().completeExceptionally(failure));
     }
 
     public Load loadOf(String token) {
@@ -102,13 +120,10 @@ public final class SearchWorkers {
         return coldTasksLeft > 0 && coldNsLeft > 0;
     }
 
-    /**
-     * Runs the work on an idle worker, or not at all. One worker stays free for the next search, and none helps while searches
-     * run in the background. Any thread may call.
-     */
+    /** Runs the work on an idle worker, or not at all. One worker stays free for the next search. Any thread may call. */
     void offer(Runnable work) {
         loop.execute(() -> {
-            if (idle.size() > 1 && idleInBackground.size() == 2 * count) {
+            if (idle.size() > 1) {
                 Worker worker = idle.removeFirst();
                 loop.after(
                         worker.run(() -> {
@@ -127,7 +142,7 @@ public final class SearchWorkers {
         return count;
     }
 
-    private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
+    private <T> CompletableFuture<T> enqueue(SearchQueue queue, long ticket, Callable<T> task) {
         if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count
                 || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
             return CompletableFuture.failedFuture(Load.refusal());
@@ -135,7 +150,7 @@ public final class SearchWorkers {
         if (queue.waiting.isEmpty()) {
             queue.servedNs = Math.max(queue.servedNs, turnNs);
         }
-        SearchQueue.Waiting waiting = new SearchQueue.Waiting(loop.nowNs(), new CompletableFuture<>());
+        SearchQueue.Waiting waiting = new SearchQueue.Waiting(loop.nowNs(), ticket, new CompletableFuture<>());
         CompletableFuture<T> result = waiting.worker().thenCompose(worker -> worker.run(task));
         queue.waiting.addLast(waiting);
         queue.compareWith(queues.values());
@@ -164,23 +179,13 @@ public final class SearchWorkers {
 
     /** The idle workers that the queue's first search may have now, if any. */
     private @Nullable Deque<Worker> workersFor(SearchQueue queue) {
-        while (!queue.waiting.isEmpty() && hasWaited(queue, LONGEST_WAIT)) {
-            CompletableFuture<Worker> late = queue.waiting.removeFirst().worker();
-            Failure failure = isCold() ? Load.coldDrop() : Load.refusal();
-            loop.execute(() -> late.completeExceptionally(failure));
+        while (!queue.waiting.isEmpty()
+                && loop.hasElapsed(queue.waiting.getFirst().sinceNs(), LONGEST_WAIT)) {
+            drop(queue.waiting.removeFirst(), isCold() ? Load.coldDrop() : Load.refusal());
         }
-        boolean yields = queue.load(isCold()).standing() || queue.costly;
-        if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
-            return null;
-        }
-        if (yields ? !queue.costly && queue.isStarved() && idle.size() > count / 2 : !idle.isEmpty()) {
-            return idle;
-        }
-        return !idleInBackground.isEmpty() && (yields || hasWaited(queue, OVERFLOW_WAIT)) ? idleInBackground : null;
-    }
-
-    private boolean hasWaited(SearchQueue queue, Duration wait) {
-        return loop.hasElapsed(queue.waiting.getFirst().sinceNs(), wait);
+        Deque<Worker> workers = queue.costly ? idleInBackground : idle;
+        boolean hasItsShare = queue.costly && queue.running >= perCostlyToken;
+        return queue.waiting.isEmpty() || workers.isEmpty() || hasItsShare ? null : workers;
     }
 
     /** A worker for one task, which pays for its time and gives the worker back. */

@@ -178,6 +178,11 @@ public final class Searches {
                 });
     }
 
+    public CompletableFuture<Done> cancel(IndexerMessages.CancelSearch asked) {
+        workers.cancel(asked.token(), asked.ticket());
+        return Done.now();
+    }
+
     /** The analyser is not kept, since it may be one that no index has. */
     public CompletableFuture<IndexerMessages.Analyzed> analyze(IndexerMessages.Analyze asked) {
         return memory.during(reserved -> {
@@ -227,7 +232,7 @@ public final class Searches {
                             .thenCompose(ready -> DoubtHold.passAll(ready, scopes))
                             .thenCompose(ready -> Staleness.reduceTo(
                                             around.loop(), asker.maxStalenessMillis(), scopes, ready, around.log())
-                                    .thenCompose(lagMillis -> runOnNewest(asker.token(), ready, job, budget)
+                                    .thenCompose(lagMillis -> runOnNewest(asker, ready, job, budget)
                                             .thenApply(result -> new Dated<>(result, lagMillis))));
                 })
                 .exceptionally(error -> {
@@ -235,10 +240,13 @@ public final class Searches {
                 });
     }
 
-    private <T> CompletableFuture<T> runOnNewest(String token, List<Replica> replicas, Job<T> job, Budget budget) {
+    private <T> CompletableFuture<T> runOnNewest(
+            IndexerMessages.Asker asker, List<Replica> replicas, Job<T> job, Budget budget) {
         List<IndexStore> stores = replicas.stream().map(Replica::store).toList();
         return FileGuard.run(
-                workers.of(token), replicas.stream().map(Replica::guard).toList(), () -> runOn(stores, job, budget));
+                workers.of(asker.token(), asker.ticket()),
+                replicas.stream().map(Replica::guard).toList(),
+                () -> runOn(stores, job, budget));
     }
 
     private <T> CompletableFuture<T> runPinned(

@@ -15,6 +15,7 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
@@ -41,7 +42,7 @@ import java.util.function.Predicate;
 final class SearchTier {
     static final String COSTLY = "costly";
 
-    /** Six replicas of four background workers, at 16 ms a search. */
+    /** Six replicas of four workers, at 16 ms a search. */
     static final double CAPACITY_PER_S = 1500;
 
     private static final double MEAN_NS = 16e6;
@@ -61,6 +62,7 @@ final class SearchTier {
 
     int unfinished;
     long messages;
+    long searchesRun;
     long messagesAcrossZones;
     private final Map<SimNode, SearchClient> gateways = new LinkedHashMap<>();
 
@@ -172,13 +174,20 @@ final class SearchTier {
                 (proxy, method, arguments) -> method.getReturnType() == Worker.class
                         ? worker(node, method.getName().equals("backgroundWorker"))
                         : method.invoke(node, arguments));
-        SearchWorkers workers = newWorkers.apply(loop, 2);
+        SearchWorkers workers = newWorkers.apply(loop, 4);
+        node.network().serve(IndexerMessages.CancelSearch.class, cancel -> {
+            workers.cancel(cancel.token(), cancel.ticket());
+            return completedFuture(Done.DONE);
+        });
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();
             double meanNs =
                     MEAN_NS * slowness.getOrDefault(node.name(), 1.0) * (token.equals(COSTLY) ? COSTLY_TIMES : 1);
-            return workers.of(token)
-                    .run(() -> Duration.ofNanos((long) (meanNs * world.random().nextDouble(0.5, 1.5))))
+            return workers.of(token, search.asker().ticket())
+                    .run(() -> {
+                        searchesRun++;
+                        return Duration.ofNanos((long) (meanNs * world.random().nextDouble(0.5, 1.5)));
+                    })
                     .thenApply(time -> new IndexerMessages.Searched(
                             new IndexerMessages.Parts(List.of(), 0), workers.loadOf(token), 0));
         });

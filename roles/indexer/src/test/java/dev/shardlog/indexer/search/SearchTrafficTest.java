@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.indexer.search.SearchTier.Result;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,12 +101,11 @@ class SearchTrafficTest {
     @MethodSource("coldStarts")
     void hedgesDoNotDoubleTheWorkWhenAllReplicasAreSlow(long seed, double slowness) {
         SearchTier cold = afterASlowFirstSecond(seed, slowness);
-        // A search needs a request and an answer for each of four partitions.
-        assertThat(cold.messages / (8.0 * cold.results.size())).isLessThan(1.7);
+        // A search needs a task for each of four partitions.
+        assertThat(cold.searchesRun / (4.0 * cold.results.size())).isLessThan(1.2);
     }
 
     @Test
-    @KnownBug(id = "hang-202", failsWith = "searches refused long after")
     void aLoadThatFullCoresHaveServedIsServedAgainAfterASlowSpell() {
         tier.backgroundSlowness = 3;
         tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(25));
@@ -120,6 +119,27 @@ class SearchTrafficTest {
         assertThat(tier.millis(during(SHOP, 20, 25).and(result -> result.refusal() != null)).length)
                 .as("searches refused long after the spell")
                 .isZero();
+    }
+
+    @Test
+    void unsteadyHostsFailNoSearchWhileOthersHaveRoom() {
+        tier.offer(SHOP, 0.7 * CAPACITY_PER_S, Duration.ofSeconds(8));
+        tier.indexers.values().forEach(this::makeUnsteady);
+        finish(8);
+        assertThat(tier.results).allMatch(result -> result.refusal() == null);
+    }
+
+    /** About once a second it pauses for up to 100 ms, and a third of the time it loses half its speed. */
+    private void makeUnsteady(SimNode node) {
+        RandomGenerator random = tier.world.random();
+        tier.world.after(Duration.ofMillis(random.nextInt(2000)), () -> {
+            tier.slowness.put(node.name(), random.nextInt(3) == 0 ? 2.0 : 1.0);
+            node.pause();
+            tier.world.after(Duration.ofMillis(random.nextInt(20, 100)), () -> {
+                node.resume();
+                makeUnsteady(node);
+            });
+        });
     }
 
     @Test

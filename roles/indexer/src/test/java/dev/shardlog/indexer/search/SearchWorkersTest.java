@@ -3,6 +3,7 @@ package dev.shardlog.indexer.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.query.messages.Load;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
@@ -10,7 +11,6 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -47,22 +47,21 @@ class SearchWorkersTest {
     }
 
     @Test
-    void searchesThatHaveWaitedTakeTwiceAsManyBackgroundWorkers() {
-        List<String> taken = new ArrayList<>();
-        Loop loop = (Loop) Proxy.newProxyInstance(
-                Loop.class.getClassLoader(),
-                new Class<?>[] {Loop.class},
-                (proxy, method, arguments) -> method.getReturnType() == Worker.class
-                        ? stuckWorker(() -> taken.add(method.getName()))
-                        : method.invoke(node, arguments));
-        Worker shop = new SearchWorkers(loop, 4).of("shop");
-        Stream.generate(() -> shop.run(ran::incrementAndGet)).limit(20).forEach(node::detach);
-        assertThat(taken).hasSize(4).containsOnly("worker");
-        taken.clear();
+    void aCancelledSearchIsNotRunAndOthersAre() {
+        Stream.generate(() -> workers.of("shop").run(ran::incrementAndGet))
+                .limit(4)
+                .forEach(node::detach);
+        CompletableFuture<Integer> cancelled = workers.of("shop", 7).run(ran::incrementAndGet);
+        CompletableFuture<Integer> kept = workers.of("shop", 9).run(ran::incrementAndGet);
+        workers.cancel("another", 9);
+        workers.cancel("shop", 7);
 
-        world.runFor(Duration.ofMillis(1500));
-
-        assertThat(taken).hasSize(8).containsOnly("backgroundWorker");
+        assertThatThrownBy(() -> world.await(cancelled))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure).matches(Load::isCancelled));
+        world.await(kept);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(ran).hasValue(5);
     }
 
     @Test

@@ -118,17 +118,36 @@ public final class IndexerMessages {
      * @param answerBytes the most that the caller has room for
      * @param lease names the pinned views to search, in place of the newest
      * @param maxStalenessMillis the most {@link Searched#lagMillis} that the caller takes
+     * @param ticket names one request for a {@link CancelSearch}, or is 0
      */
     public record Asker(
             String token,
             long requestBytes,
             long answerBytes,
             PinMessages.@Nullable Lease lease,
-            long maxStalenessMillis) {
+            long maxStalenessMillis,
+            long ticket) {
+        public Asker(
+                String token,
+                long requestBytes,
+                long answerBytes,
+                PinMessages.@Nullable Lease lease,
+                long maxStalenessMillis) {
+            this(token, requestBytes, answerBytes, lease, maxStalenessMillis, 0);
+        }
+
+        public Asker withTicket(long drawn) {
+            return new Asker(token, requestBytes, answerBytes, lease, maxStalenessMillis, drawn);
+        }
+
         public Asker(String token, long requestBytes, long answerBytes) {
             this(token, requestBytes, answerBytes, null, Long.MAX_VALUE);
         }
     }
+
+    /** Another replica has answered. If the request with this ticket still waits for a worker, it fails unrun. */
+    @WireName("indexer.cancel-search")
+    public record CancelSearch(String token, long ticket) implements Request<Done>, Request.ServesQuery {}
 
     /** An answer that also tells how busy its indexer is for that token. */
     public interface WithLoad {

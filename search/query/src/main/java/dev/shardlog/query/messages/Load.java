@@ -7,15 +7,16 @@ import dev.shardlog.runtime.Failure;
  *
  * @param backlog how long a new search would wait, where 1 is the wait that is still healthy
  * @param standing whether that is an overload, and no mere burst: see {@link StandingQueue}
- * @param cold whether the indexer is at its slow first searches, whose backlog is no overload
  */
-public record Load(float backlog, boolean standing, boolean cold) {
-    public static final Load IDLE = new Load(0, false, false);
+public record Load(float backlog, boolean standing) {
+    public static final Load IDLE = new Load(0, false);
 
     private static final String REFUSAL =
             "the indexers have no time for more of this token's searches; send fewer or cheaper ones, or add replicas";
 
     private static final String COLD_DROP = "the indexer has just started, and is behind with its first searches";
+
+    private static final String CANCELLED = "another replica has answered";
 
     /** What a search is refused with for its token's overload, as against a want of memory. */
     public static Failure refusal() {
@@ -25,6 +26,15 @@ public record Load(float backlog, boolean standing, boolean cold) {
     /** What a cold indexer drops a late search with. That shows a long backlog, but no overload. */
     public static Failure coldDrop() {
         return Failure.retryable(COLD_DROP);
+    }
+
+    /** What a search ends with if its gateway takes it back. */
+    public static Failure cancelled() {
+        return Failure.retryable(CANCELLED);
+    }
+
+    public static boolean isCancelled(Failure failure) {
+        return failure.getMessage().equals(CANCELLED);
     }
 
     public static boolean isColdDrop(Failure failure) {

@@ -11,31 +11,33 @@ public final class StandingQueue {
     /** The wait that a backlog of 1 stands for, unless the work itself is slow. */
     public static final Duration HEALTHY_WAIT = Duration.ofMillis(50);
 
-    private static final Duration BEGINS_AFTER = Duration.ofMillis(500);
+    /** A long backlog is an overload once its mean, times the seconds that it has stood, passes this. */
+    private static final double BEGINS_AT = 4;
+
     private static final Duration ENDS_AFTER = Duration.ofSeconds(1);
 
     /** A backlog that is an overload however young it is. */
     private static final double GREAT = 10;
 
     private final Loop loop;
-    private boolean wasLong;
-    private long sinceNs;
+    private double last;
+    private long updatedNs;
+    private long lastLongNs;
+    private double stood;
     private boolean standing;
 
     public StandingQueue(Loop loop) {
         this.loop = loop;
     }
 
-    /** Call it whenever the backlog changes. */
+    /** Call it for each answer. */
     public Load update(double backlog) {
-        if (loop.hasBeenAwake(sinceNs, wasLong ? BEGINS_AFTER : ENDS_AFTER)) {
-            standing = wasLong;
-        }
-        if (wasLong != backlog > 1) {
-            wasLong = !wasLong;
-            sinceNs = loop.awakeNs();
-        }
-        standing |= backlog > GREAT;
-        return new Load((float) backlog, standing, false);
+        long nowNs = loop.awakeNs();
+        stood = last > 1 && backlog > 1 ? stood + last * (double) (nowNs - updatedNs) / 1e9 : 0;
+        lastLongNs = backlog > 1 ? nowNs : lastLongNs;
+        last = backlog;
+        updatedNs = nowNs;
+        standing = backlog > GREAT || stood > BEGINS_AT || (standing && !loop.hasBeenAwake(lastLongNs, ENDS_AFTER));
+        return new Load((float) backlog, standing);
     }
 }

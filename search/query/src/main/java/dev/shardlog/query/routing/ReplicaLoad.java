@@ -1,7 +1,6 @@
 package dev.shardlog.query.routing;
 
 import dev.shardlog.query.messages.Load;
-import dev.shardlog.query.messages.StandingQueue;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -42,13 +41,18 @@ final class ReplicaLoad {
         }
     }
 
-    void failed(Failure failure) {
+    void failed(long askedNs, Failure failure) {
+        if (Load.isCancelled(failure)) {
+            // It would have taken at least as long.
+            answered(askedNs);
+            return;
+        }
         unanswered--;
         heardNs = loop.nowNs();
         if (Load.isRefusal(failure)) {
-            report(new Load(MOST_BACKLOG, true, false));
+            report(new Load(MOST_BACKLOG, true));
         } else if (Load.isColdDrop(failure)) {
-            report(new Load(MOST_BACKLOG, false, true));
+            report(new Load(MOST_BACKLOG, false));
         }
     }
 
@@ -62,7 +66,7 @@ final class ReplicaLoad {
     }
 
     void report(Load load) {
-        reported = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing(), load.cold());
+        reported = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing());
         reportedNs = loop.nowNs();
     }
 
@@ -70,19 +74,14 @@ final class ReplicaLoad {
         return Math.max(0, reported.backlog() - (nowNs - reportedNs) / BACKLOG_FADES_NS);
     }
 
-    /** Whether it has lately said that it is behind only for being cold. */
-    boolean isCold(long nowNs) {
-        return reported.cold() && backlog(nowNs) > 1;
-    }
-
     /** As it was reported, if that was an overload. News that has merely faded must not let a flood in. */
     double standingBacklog(long nowNs) {
         return reported.standing() && nowNs - reportedNs < OVERLOAD_LASTS_NS ? reported.backlog() : 0;
     }
 
-    /** Whether news of its backlog may be held up by that backlog. */
-    boolean isSilent(long nowNs) {
-        return unanswered > 0 && nowNs - heardNs > StandingQueue.HEALTHY_WAIT.toNanos();
+    /** For how long it has left our requests without any answer. */
+    long silenceNs(long nowNs) {
+        return unanswered == 0 ? 0 : nowNs - heardNs;
     }
 
     /** Whether a recent request is unanswered. Older ones may have been lost, and say little about the next. */
@@ -96,12 +95,7 @@ final class ReplicaLoad {
 
     /** How long it takes to answer, or has left our requests without any answer. */
     double slownessNs(long nowNs) {
-        return Math.max(latencyNs(nowNs), unanswered == 0 ? 0 : (double) (nowNs - heardNs));
-    }
-
-    /** A guess at how long one more request would take. */
-    double expectedNs(long nowNs) {
-        return latencyNs(nowNs) * (1 + unanswered);
+        return Math.max(latencyNs(nowNs), (double) silenceNs(nowNs));
     }
 
     private double latencyNs(long nowNs) {

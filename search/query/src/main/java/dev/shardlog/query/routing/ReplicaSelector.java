@@ -11,6 +11,8 @@ import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.Load;
+import dev.shardlog.query.messages.StandingQueue;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Hedge;
 import dev.shardlog.runtime.Loop;
@@ -28,9 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, and leaves that
- * when the replicas there are slow or have a backlog. A {@link Hedge} asks the next
- * when the first is silent or refuses.
+ * Chooses among a partition's replicas, for requests that take about equally long. Each has one score: how much longer than usual a
+ * request would take there. Another zone has a price, which a replica with no queue and no delay never reaches. A {@link Hedge} asks the
+ * next when the first is late or refuses, and the loser is cancelled. See journal/one-pool-one-score.md.
  */
 public final class ReplicaSelector {
     public static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -45,16 +47,22 @@ public final class ReplicaSelector {
     private static final int FAILURES_TO_SHUN = 2;
     private static final int REQUESTS_PER_HEDGE = 10;
 
-    /** The backlog that is worth the trip to another zone. */
-    private static final double OTHER_ZONE = 0.5;
+    /** Another zone is worth a wait of this, and of {@link #OTHER_ZONE_SHARE} of the usual time. */
+    private static final long OTHER_ZONE_NS = Duration.ofMillis(2).toNanos();
 
-    /** What a request of ours adds to a backlog, until an answer tells better. It keeps them from all going to one. */
-    private static final double BACKLOG_PER_REQUEST = 0.05;
+    private static final double OTHER_ZONE_SHARE = 0.5;
+
+    /** The share of the usual time that a request of ours adds. It keeps them from all going to one. */
+    private static final double SHARE_PER_REQUEST = 0.25;
+
+    /** Answers are late beyond this many times the usual time. */
+    private static final double LATE_TIMES = 2;
+
+    /** A replica that answers nothing for this many times the usual time, and the least delay of a hedge, has stopped. */
+    private static final double SILENT_TIMES = 4;
 
     /** About how many recent answers the usual time covers. */
     private static final int MEMORY = 128;
-
-    private static final long NOTICEABLE_NS = Duration.ofMillis(2).toNanos();
 
     /** Makes the request; {@code again} is true once this replica has refused it, and the others have too or are long silent. */
     public interface Question<R> {
@@ -62,10 +70,14 @@ public final class ReplicaSelector {
 
         /** See {@link Hedge.Attempt#whenOverdue}. */
         default void whenOverdue(Runnable hurry) {}
+
+        /** What takes the request back from a replica that has not begun it, if it can wait in a queue. */
+        default @Nullable Request<Done> cancellation() {
+            return null;
+        }
     }
 
-    /** @param cost in the units of a backlog */
-    private record Candidate(String name, ReplicaLoad load, double cost) {}
+    private record Candidate(String name, double scoreNs) {}
 
     private final Access access;
     private final Loop loop;
@@ -96,32 +108,40 @@ public final class ReplicaSelector {
         return inOrder(access.metadata.state().layout(), byLoad(replicas), question);
     }
 
+    /** Never 0. Should two gateways draw the same, a request that is cancelled by mistake only goes to its next replica. */
+    public long drawTicket() {
+        return loop.random().nextLong() | 1;
+    }
+
     /** The best first. */
     public List<String> byLoad(List<String> replicas) {
         ClusterState state = access.metadata.state();
         String zone = state.zoneOf(access.node);
         long nowNs = loop.nowNs();
-        double slowNs = 2 * usualNs + loop.timings().replicaHedge().toNanos();
         List<Candidate> all = new ArrayList<>(replicas.size());
         for (String name : replicas) {
-            ReplicaLoad load = loadOf(name);
-            double backlog = load.backlog(nowNs);
-            double cost = (backlog < OTHER_ZONE ? 0 : backlog + BACKLOG_PER_REQUEST * load.unanswered())
-                    + (load.slownessNs(nowNs) > slowNs ? 2 * OTHER_ZONE : 0)
-                    + (state.zoneOf(name).equals(zone) ? 0 : OTHER_ZONE);
-            all.add(new Candidate(name, load, isUsable(state, name) ? cost : Double.MAX_VALUE));
+            all.add(new Candidate(
+                    name,
+                    isUsable(state, name)
+                            ? scoreNs(loadOf(name), state.zoneOf(name).equals(zone), nowNs)
+                            : Double.MAX_VALUE));
         }
         Collections.shuffle(all, loop.random());
-        all.sort(Comparator.comparingDouble(Candidate::cost));
-        // Only a clear difference counts, or every gateway would send all to the one that was quickest a moment ago.
-        if (all.size() > 1
-                && all.get(0).cost() == all.get(1).cost()
-                && all.get(0).load().expectedNs(nowNs) > 2 * all.get(1).load().expectedNs(nowNs) + NOTICEABLE_NS) {
-            Collections.swap(all, 0, 1);
-        }
+        all.sort(Comparator.comparingDouble(Candidate::scoreNs));
         List<String> order = new ArrayList<>(all.size());
         all.forEach(candidate -> order.add(candidate.name()));
         return order;
+    }
+
+    private double scoreNs(ReplicaLoad load, boolean near, long nowNs) {
+        double tripNs = OTHER_ZONE_NS + OTHER_ZONE_SHARE * usualNs;
+        double delayNs = load.backlog(nowNs) * (double) StandingQueue.HEALTHY_WAIT.toNanos()
+                + Math.max(0, load.slownessNs(nowNs) - LATE_TIMES * usualNs - OTHER_ZONE_NS);
+        // Where nothing waits, our open requests are being served, and only choose between equals.
+        double openNs = delayNs > 0
+                ? load.unanswered() * SHARE_PER_REQUEST * usualNs
+                : tripNs * load.unanswered() / (load.unanswered() + 2.0) / 2;
+        return delayNs + openNs + (near ? 0 : tripNs);
     }
 
     /** The same order on every node, but for the replicas that are in doubt. */
@@ -133,17 +153,20 @@ public final class ReplicaSelector {
         return order;
     }
 
-    /** The backlog of the least loaded of these replicas, or 0 unless all are overloaded. */
+    /** The backlog of the least loaded of these replicas, or 0 unless all that are in service have lately reported an overload. */
     public double standingBacklog(List<String> replicas) {
         ClusterState state = access.metadata.state();
         long nowNs = loop.nowNs();
         double least = Double.MAX_VALUE;
         for (int i = 0; i < replicas.size() && least > 0; i++) {
-            // One that is shunned or silent has no room to offer, but its refusals count, and so does its word that it
-            // is only cold.
+            // One that is shunned or has stopped has no room to offer, but its refusals count.
             ReplicaLoad load = loadOf(replicas.get(i));
             double backlog = load.standingBacklog(nowNs);
-            if (backlog > 1 || load.isCold(nowNs) || (!load.isSilent(nowNs) && isUsable(state, replicas.get(i)))) {
+            if (backlog > 1
+                    || load.backlog(nowNs) > 1
+                    || (load.silenceNs(nowNs)
+                                    < loop.timings().longestReplicaHedge().toNanos()
+                            && isUsable(state, replicas.get(i)))) {
                 least = Math.min(least, backlog);
             }
         }
@@ -153,7 +176,7 @@ public final class ReplicaSelector {
     /** @param planned the layout that the replicas were chosen by, which for a later round may be outdated already */
     public <R> CompletableFuture<R> inOrder(Layout planned, List<String> order, Question<R> question) {
         Asking<R> asking = new Asking<>(planned, order, question);
-        return hedge.within(PATIENCE, order, asking).exceptionally(error -> {
+        return hedge.within(PATIENCE, stoppedLast(order), asking).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (asking.ending != null) {
                 throw asking.ending;
@@ -167,6 +190,19 @@ public final class ReplicaSelector {
         });
     }
 
+    /** A search keeps its order for all its rounds, and each would else wait for the same stopped replica. */
+    private List<String> stoppedLast(List<String> order) {
+        if (order.size() < 2 || !hasStopped(order.getFirst())) {
+            return order;
+        }
+        return order.stream().sorted(Comparator.comparing(this::hasStopped)).toList();
+    }
+
+    private boolean hasStopped(String name) {
+        return loadOf(name).silenceNs(loop.nowNs())
+                > SILENT_TIMES * usualNs + loop.timings().replicaHedge().toNanos();
+    }
+
     /** The attempts of one request. */
     private final class Asking<R> implements Hedge.Attempt<String, R> {
         private final List<String> order;
@@ -174,6 +210,7 @@ public final class ReplicaSelector {
         private final Layout planned;
         private final long startNs = loop.nowNs();
         private final List<String> open = new ArrayList<>(2);
+        private boolean answered;
 
         /** A transient failure that asking these replicas again would not mend. */
         @Nullable
@@ -197,13 +234,30 @@ public final class ReplicaSelector {
             return send(name, question, lastResort).handle((answer, error) -> {
                 open.remove(name);
                 if (error == null) {
+                    cancelLosers();
                     return answer;
                 }
                 Failure failure = Failure.of(error);
+                if (answered && Load.isCancelled(failure)) {
+                    throw end(failure);
+                }
                 throw Load.isRefusal(failure) && open.isEmpty() && (again || standingBacklog(order) > 1)
                         ? end(failure)
                         : failure;
             });
+        }
+
+        private void cancelLosers() {
+            Request<Done> cancellation = answered || open.isEmpty() ? null : question.cancellation();
+            answered = true;
+            if (cancellation != null) {
+                open.forEach(loser -> loop.detach(call(loser, cancellation)));
+            }
+        }
+
+        @Override
+        public boolean failsByLosing() {
+            return false;
         }
 
         @Override
@@ -253,7 +307,7 @@ public final class ReplicaSelector {
                 .handle((answer, error) -> {
                     if (error != null) {
                         Failure failure = Bugs.contain("asking " + name, error);
-                        load.failed(failure);
+                        load.failed(askedNs, failure);
                         throw failure;
                     }
                     load.answered(askedNs);

@@ -1,0 +1,50 @@
+# One pool, one score and one admission
+
+**Problem.** At 70% of its capacity, on hosts that stall now and then, the search tier refused 7 to 10% of the searches while a tenth of its cores idled ([hang-202](bugs/hang-202.md)). Four loops fought:
+
+- Routing ignored a backlog under 25 ms, and overflow workers hid the rest, so a queue showed late.
+- Admission left out a copy that was silent for 50 ms, or had lost two races. One partition then limited every search.
+- An overloaded token ran at low priority, below inverting and merging, which kept its queue standing ([hang-661](bugs/hang-661.md)).
+- A hedge's loser ran all the same.
+
+**The choice.**
+
+| Part | Now | Deleted |
+|---|---|---|
+| Pool | A worker for each core, at ordinary priority | Overflow workers, lowering an overloaded token, and the rule for starved ones |
+| Score | Reported wait, lateness beyond twice the usual time, and own open requests. Another zone costs 2 ms and half a usual answer | Three thresholds, and shunning for lost races |
+| Cancelling | The winner's gateway takes back the other requests, if they still wait | |
+| Admission | The window closes once every copy in service reports a standing queue. A queue stands once wait times duration passes 0.2 s², so 100 ms may last 2 s | The fixed half second, and the report of being cold |
+
+Open requests count in full only where something already waits. An earlier prototype always counted them, and half of the latency, and so sent 54% of its messages across zones.
+
+## Measured
+
+The real client and workers in the simulator: 13 partitions of 6 copies, with 6 shared cores each, and searches of 8 ms. Unsteady hosts lose a third of their CPU a fifth of the time, and pause for 20 to 100 ms. Each figure is one seed.
+The model has no collector, log or cost of a message.
+
+| Load | Before | After |
+|---|---|---|
+| 70%, unsteady: failed, % | 9.9, 6.7, 7.9 | 0, 0, 0 |
+| The same: p99, ms | 692, 617, 601 | 176, 184, 143 |
+| The same: messages across zones, % | 17, 18, 17 | 21, 19, 20 |
+| 60%, calm: p99; across zones | 45 ms; 2% | 41 ms; 3% |
+| 60%, a zone goes and returns: failed; p99 | 0.09%; 324 ms | 0; 120 ms |
+| 65%, all hosts at half speed for 2 s: failed | 5.0% | 2.4% |
+| 300%: goodput; p99; across zones | 92%; 339 ms; 23% | 100%; 163 ms; **42%** |
+
+The unsteady rows and the zone's had a quarter of a usual answer as the zone's price. With half, which is kept, the first seed gave 144 ms and 17%.
+
+| By itself, on the unsteady hosts | Gain |
+|---|---|
+| The prototype's score alone | 2.5% failed |
+| Its pool alone | 6.4% failed |
+| Cancelling | p99 from 246 and 231 ms to 176 and 184 |
+
+After a slow second of all copies, a search used to run 1.3 to 1.6 tasks for each partition. It now runs 1.04, but sends 1.2 to 1.9 requests, and a cancellation for most of the extra ones.
+
+## Not built
+
+- **Slots for inverting and merging.** A merge holds its slot for seconds and cannot be interrupted, so searches would wait behind it for longer than the kernel makes them. Delaying a job saves none of its work: only pacing the feeds does.
+- **Deadlines in searches.** A queue already drops what has waited 2 s, and cancelling covers the rest.
+- **Shedding by random priority** in place of the window reached 84% of the best goodput.
