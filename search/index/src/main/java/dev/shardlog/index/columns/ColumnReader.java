@@ -2,6 +2,7 @@ package dev.shardlog.index.columns;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.query.reads.RejectionFinder.Cursor;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -156,6 +157,11 @@ public final class ColumnReader {
                 words[word] = (words[word] & ~bit) | (!matches ? 0 : before == null ? bit : before[word] & bit);
             }
         }
+    }
+
+    /** Whether {@link #forChanged} may give any. */
+    public boolean isBehind() {
+        return !undo.afterReading().isEmpty();
     }
 
     /**

@@ -31,6 +31,11 @@ interface Level {
     /** No document in the block of 64 that starts at this one has a higher rank, or else a lower one. */
     long bound(int doc, boolean highest) throws IOException;
 
+    /** With more documents than this in a block, reading its {@link #bound} is quicker than ranking them. */
+    default int worthBounds() {
+        return 1;
+    }
+
     /** Removes some of the documents whose rank is below a limit, or else above it, if that is quicker than ranking them. */
     default void narrow(Window window, long limit, boolean highest) {}
 
@@ -44,7 +49,7 @@ interface Level {
             throws IOException {
         String index = sorting.index();
         if (order.nested() != null) {
-            return new NestedLevel(order, order.nested(), sorting, segment);
+            return SummaryLevel.of(order, order.nested(), sorting, segment);
         }
         return switch (order.by()) {
             case SCORE -> ofScores(matcher);

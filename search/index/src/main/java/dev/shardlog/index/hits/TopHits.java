@@ -159,7 +159,7 @@ public final class TopHits implements HitCollector {
             return;
         }
 
-        if (window.isMarked() && window.size() > window.wordCount()) {
+        if (window.isMarked() && window.size() > window.wordCount() * level(0).worthBounds()) {
             ruleOutBlocks(window, last.keys());
         }
 

@@ -89,6 +89,11 @@ public final class Join {
         return new Links(starts, counts, parentOf, most);
     }
 
+    /** The same links, to another instant of the children. */
+    Join withChildren(SearchedSegment other) {
+        return new Join(parents, other, links);
+    }
+
     public SearchedSegment parents() {
         return parents;
     }

@@ -9,20 +9,63 @@ import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs a {@link Nested}. It asks only about the children of the parents that it is asked about.
- *
- * @param scoring {@code NONE} if no score is wanted
- */
-public record NestedClause(String index, String path, Clause children, Nested.Scoring scoring) implements Clause {
+/** Runs a {@link Nested}. It matches by a {@link Summary} if it can, and else asks about the children of the parents that it is asked about. */
+public final class NestedClause implements Clause {
     /** With more than one parent in this many to decide on, it is quicker to find all the children that match. */
     private static final int DENSE = 2;
+
+    private final String index;
+    private final String path;
+    private final Clause children;
+    private final Nested.Scoring scoring;
+    private boolean planned;
+    private SummaryMatcher.@Nullable Plan plan;
+
+    /** @param scoring {@code NONE} if no score is wanted */
+    public NestedClause(String index, String path, Clause children, Nested.Scoring scoring) {
+        this.index = index;
+        this.path = path;
+        this.children = children;
+        this.scoring = scoring;
+    }
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
         Join join = Join.of(segment, index, path);
-        Passes passes = join == null ? null : Passes.of(children, join.children());
-        return join == null || passes == null ? null : new Pass(join, passes);
+        if (join == null) {
+            return null;
+        }
+        SummaryMatcher.Plan known = planFor(join);
+        Matcher summarized = known == null ? null : known.open(join);
+        if (summarized != null && scoring == Nested.Scoring.NONE) {
+            return summarized;
+        }
+        Passes passes = Passes.of(children, join.children());
+        if (passes == null) {
+            return null;
+        }
+        Matcher joining = new Pass(join, passes);
+        return summarized == null
+                ? joining
+                : new ScoringMatcher(summarized) {
+                    @Override
+                    public void score(Window matches, float[] scores) throws IOException {
+                        joining.score(matches, scores);
+                    }
+
+                    @Override
+                    public float bestScore() throws IOException {
+                        return joining.bestScore();
+                    }
+                };
+    }
+
+    private synchronized SummaryMatcher.@Nullable Plan planFor(Join join) throws IOException {
+        if (!planned) {
+            planned = true;
+            plan = SummaryMatcher.Plan.of(children, index, join);
+        }
+        return plan;
     }
 
     private final class Pass extends Matcher {

@@ -22,8 +22,17 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
     /** Reading this many terms in their order takes about as long as looking one up. */
     private static final int TERMS_PER_LOOKUP = 8;
 
+    /** One range of numbers. Unlike other ways to find values, it equals that of another search. */
+    record Between(long from, long to) implements IOFunction<ColumnReader, Ranges> {
+        @Override
+        public Ranges apply(ColumnReader column) {
+            return Ranges.between(from, to);
+        }
+    }
+
     public static Wanted numbers(Ranges ranges) {
-        return new Wanted(false, column -> ranges);
+        return new Wanted(
+                false, ranges.froms().length == 1 ? new Between(ranges.froms()[0], ranges.tos()[0]) : column -> ranges);
     }
 
     public static Wanted anything(boolean hasTerms) {

@@ -218,7 +218,8 @@ public final class Window {
         return fourth & (fourth - 1);
     }
 
-    private int[] overwrittenDocs(int count) {
+    /** Makes it a list of so many documents, which the caller writes. There is room for a few more. */
+    int[] overwrittenDocs(int count) {
         docs = ArrayUtil.growNoCopy(docs, count + 7);
         marked = false;
         size = count;
@@ -280,20 +281,29 @@ public final class Window {
 
     /** Adds the documents of the stretch that a bitset of the whole segment has. */
     void add(FixedBitSet segment) {
+        add(segment.getBits());
+    }
+
+    private void add(long[] segment) {
         Window into = !marked && size == 0 ? this : spare();
-        System.arraycopy(segment.getBits(), base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
+        System.arraycopy(segment, base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
         if (!into.equals(this)) {
             add(into);
         }
     }
 
     public void retain(FixedBitSet segment) {
+        retain(segment.getBits());
+    }
+
+    /** The same for a bitset's words. */
+    void retain(long[] segment) {
         if (marked) {
             Window theirs = spare();
             theirs.add(segment);
             retain(theirs);
         } else {
-            sift(segment.getBits(), 0, 0);
+            sift(segment, 0, 0);
         }
     }
 
