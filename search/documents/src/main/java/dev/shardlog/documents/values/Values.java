@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 public final class Values {
     private static final String SHOWN = ", not [";
     private static final int MAX_DIGITS = 1000;
+    private static final int SHORT_DIGITS = 18;
     private static final Pattern LONGEST_COUNT = Pattern.compile("-?\\d{19}(\\.\\d+)?");
 
     private Values() {}
@@ -97,7 +98,27 @@ public final class Values {
         throw misfit(path, "number of at most " + MAX_DIGITS + " digits", text);
     }
 
+    /** Whether it is at most 18 digits, with or without a minus. A long holds the sum of two such. */
+    public static boolean isShortInteger(String text) {
+        int first = text.startsWith("-") ? 1 : 0;
+        if (text.length() == first || text.length() - first > SHORT_DIGITS) {
+            return false;
+        }
+        for (int at = first; at < text.length(); at++) {
+            if (text.charAt(at) < '0' || text.charAt(at) > '9') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static long whole(String path, FieldType type, String text, long max) {
+        if (isShortInteger(text)) {
+            long value = Long.parseLong(text);
+            if (Math.abs(value) <= max) {
+                return value;
+            }
+        }
         BigInteger value = decimal(path, text).toBigInteger();
         if (value.bitLength() > Long.SIZE - Long.numberOfLeadingZeros(max)) {
             throw misfit(path, type.label(), text);

@@ -42,7 +42,7 @@ public final class Cut {
     private byte[] outline = NestedObjects.NO_OUTLINE;
     private byte[] skeleton = PLACEHOLDER;
 
-    private Cut(byte[] source) {
+    Cut(byte[] source) {
         this.source = source;
     }
 
@@ -64,14 +64,19 @@ public final class Cut {
 
             @Override
             public void readNull(String path, int start, int end) {
-                if (isNullText(mapping, path)) {
+                if (isNullText(mapping, mapping.fields().get(path))) {
                     cut.add(path, start, end);
                 }
             }
         });
-        cut.skeleton = cut.withPlaceholders();
-        cut.outline = NestedObjects.outlineOf(mapping, source);
-        return placeholders(cut.skeleton) == cut.spans ? cut : allText(source);
+        return cut.finish(NestedObjects.outlineOf(mapping, source));
+    }
+
+    /** Call once all the text has been {@linkplain #add added}. */
+    Cut finish(byte[] ofNestedObjects) {
+        skeleton = withPlaceholders();
+        outline = ofNestedObjects;
+        return placeholders(skeleton) == spans ? this : allText(source);
     }
 
     public static Cut allText(byte[] source) {
@@ -91,7 +96,7 @@ public final class Cut {
 
             @Override
             public void readNull(String path, int start, int end) {
-                found[0] |= isNullText(mapping, path);
+                found[0] |= isNullText(mapping, mapping.fields().get(path));
             }
 
             @Override
@@ -106,8 +111,7 @@ public final class Cut {
         return field == null || !field.isLive() || (bytes >= LONG_STRING_BYTES && isOnlyStored(field));
     }
 
-    private static boolean isNullText(Mapping mapping, String path) {
-        Field field = mapping.fields().get(path);
+    static boolean isNullText(Mapping mapping, @Nullable Field field) {
         return field != null && mapping.indexesNull(field) && !field.isLive();
     }
 
@@ -131,7 +135,7 @@ public final class Cut {
                 && field.fields().isEmpty();
     }
 
-    private void add(String path, int start, int end) {
+    void add(String path, int start, int end) {
         if (spans == paths.length) {
             paths = Arrays.copyOf(paths, 2 * spans);
             bounds = Arrays.copyOf(bounds, 4 * spans);
@@ -217,6 +221,11 @@ public final class Cut {
     /** False for the skeleton of a source that is all text. */
     static boolean isObject(byte[] skeleton) {
         return skeleton[0] != '"';
+    }
+
+    /** Whether a stretch has the placeholder's byte. */
+    static boolean hasPlaceholder(byte[] bytes, int from, int to) {
+        return JsonSpans.indexOf(bytes, from, to, MARK) >= 0;
     }
 
     static int placeholders(byte[] skeleton) {

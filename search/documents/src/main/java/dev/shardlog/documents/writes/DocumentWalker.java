@@ -33,6 +33,11 @@ public final class DocumentWalker {
     public interface Sink {
         default void text(String path, Field field, String text) {}
 
+        /** Offers only a text's length in UTF-8. Unless it returns true, the text follows. */
+        default boolean textOfLength(String path, Field field, int bytes) {
+            return false;
+        }
+
         default void keyword(String path, Field field, String term) {}
 
         default void number(String path, Field field, long value) {}
@@ -53,7 +58,7 @@ public final class DocumentWalker {
     private static final int MAX_TERM_BYTES = 32_766;
 
     /** Stands for the rules of a document that some rules have accepted already. */
-    private static final int APPLIED = 0;
+    static final int APPLIED = 0;
 
     private static final Sink DISCARD = new Sink() {};
 
@@ -325,7 +330,7 @@ public final class DocumentWalker {
         }
     }
 
-    private static boolean isPlainText(Field field) {
+    static boolean isPlainText(Field field) {
         return field.rare() == null
                 && field.type() == FieldType.TEXT
                 && field.indexed()

@@ -12,6 +12,11 @@ public interface Documents {
     @Nullable
     StoredDocument locate(String scope, String id) throws IOException;
 
+    /** A store keeps one, which learns its fields. */
+    default SourceParser parser() {
+        return new SourceParser();
+    }
+
     default @Nullable Document find(String scope, String id) throws IOException {
         StoredDocument stored = locate(scope, id);
         return stored == null ? null : stored.whole();

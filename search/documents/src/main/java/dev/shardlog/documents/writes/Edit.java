@@ -44,50 +44,66 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         return edit;
     }
 
+    /** The same, and quicker for a usual whole document, which the parser then has at hand. */
+    static Edit of(
+            SourceParser parser,
+            Mapping mapping,
+            LogRecord record,
+            @Nullable Conditions conditions,
+            byte @Nullable [] old) {
+        byte[] doc = Conditions.wholeDocument(record.write(), conditions);
+        return old == null && parser.fits(mapping, doc, record.rules())
+                ? new Edit(doc, doc, Map.of())
+                : of(mapping, record, conditions, old);
+    }
+
     /**
      * The skeleton that a set or an add makes of a document's, if that is all it does. Null if it touches text, changes nothing,
      * needs a new field or fails: then the whole document decides.
      */
     static @Nullable Amendment ofSkeleton(
-            Mapping mapping, LogRecord record, @Nullable Conditions conditions, StoredDocument old) {
+            SourceParser parser,
+            Mapping mapping,
+            LogRecord record,
+            @Nullable Conditions conditions,
+            StoredDocument old) {
         byte[] before = old.skeleton();
         if (!Cut.isObject(before)) {
             return null;
         }
         Amendment amendment;
         try {
-            amendment = Verdicts.ofRecord(() -> amend(mapping, record, conditions, before));
+            amendment = Verdicts.ofRecord(() -> amend(parser.fields, mapping, record, conditions, before));
         } catch (Failure refused) {
             return null;
         }
-        // A patch without text can remove a placeholder, but cannot move or add one.
-        return amendment != null
-                        && amendment.skeleton().length + old.textBytes() <= Limits.DOCUMENT_BYTES
-                        && Cut.placeholders(amendment.skeleton()) == Cut.placeholders(before)
+        return amendment != null && amendment.skeleton().length + old.textBytes() <= Limits.DOCUMENT_BYTES
                 ? amendment
                 : null;
     }
 
     private static @Nullable Amendment amend(
-            Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] before) {
+            FieldTree fields, Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] before) {
         if (record.write().op().isNested()) {
-            return NestedPatch.amend(mapping, record, before);
+            return FlatNestedPatch.apply(fields, mapping, record, before);
         }
-        Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
+        Amendment flat = FlatPatch.apply(fields, mapping, record, conditions, before);
         if (flat != null) {
             return flat;
         }
         Edit edit = patch(mapping, record, conditions, before);
         byte[] after = edit.source;
+        // A patch without text can remove a placeholder, but cannot move or add one.
         return after == null
                         || !edit.missing.isEmpty()
                         || Cut.hasText(mapping, record.write().doc())
+                        || Cut.placeholders(after) != Cut.placeholders(before)
                         || !NestedObjects.haveSameStructure(mapping, before, after)
                 ? null
                 : new Amendment(after, sink -> LiveValues.compare(mapping, before, after, sink));
     }
 
-    static boolean isSkipped(@Nullable Conditions conditions, JsonObject present, JsonObject given) {
+    private static boolean isSkipped(@Nullable Conditions conditions, JsonObject present, JsonObject given) {
         return conditions != null && conditions.has(Conditions.SKIP_NOOP) && present.holds(given);
     }
 

@@ -43,6 +43,7 @@ public final class Effects {
             Outcome.Kind.NO_INDEX, "the index that this request began with has been deleted, or its alias moved");
 
     private final Documents documents;
+    private final SourceParser parser;
     private final Mappings mappings;
     private final IdentityHashMap<Mapping, MappingVersions> histories = new IdentityHashMap<>(1);
     private final ClusterState state;
@@ -54,6 +55,7 @@ public final class Effects {
 
     public Effects(Documents documents, Mappings mappings, ClusterState state) {
         this.documents = documents;
+        this.parser = documents.parser();
         this.mappings = mappings;
         this.state = state;
         this.hasShortages = Shortages.anyIn(state);
@@ -347,7 +349,7 @@ public final class Effects {
             StoredDocument patched = whole ? null : old;
             Amendment amendment = patched == null || turn.has(Conditions.WITH_SOURCE)
                     ? null
-                    : Edit.ofSkeleton(usable, turn.record(), conditions, patched);
+                    : Edit.ofSkeleton(parser, usable, turn.record(), conditions, patched);
             boolean limited = turn.record().rules() >= LogRecord.FIFTH_RULES;
             if (amendment != null && (documents.isLight(usable, amendment, write.doc().length) || !limited)) {
                 documents.amend(mapping, write.id(), version, position, amendment);
@@ -356,7 +358,7 @@ public final class Effects {
             byte[] source = patched == null ? null : patched.whole().source();
             Edit edit;
             try {
-                edit = Verdicts.ofRecord(() -> Edit.of(usable, turn.record(), conditions, source));
+                edit = Verdicts.ofRecord(() -> Edit.of(parser, usable, turn.record(), conditions, source));
             } catch (Failure refused) {
                 edit = new EarlierVerdicts(
                                 () -> histories.computeIfAbsent(usable, latest -> new MappingVersions(state, latest)),

@@ -169,8 +169,11 @@ final class JsonObject {
         if (members.isObject(old) && patch.members.isObject(change)) {
             return inner(old).holds(patch.inner(change));
         }
-        byte[] before = members.value(old);
-        byte[] after = patch.members.value(change);
+        return areEqual(members.value(old), patch.members.value(change));
+    }
+
+    /** Whether two values whose bytes differ are the same all the same. */
+    static boolean areEqual(byte[] before, byte[] after) {
         JsonToken kind = kindOf(before);
         return kind == kindOf(after) && kind != JsonToken.VALUE_NUMBER_INT && JsonValues.areEqual(before, after);
     }
@@ -209,6 +212,10 @@ final class JsonObject {
     static byte[] sum(String name, byte @Nullable [] old, byte[] amount) {
         String before = old == null || old[0] == 'n' ? "0" : numberIn(name, old);
         String change = numberIn(name, amount);
+        if (Values.isShortInteger(before) && Values.isShortInteger(change)) {
+            return Long.toString(Long.parseLong(before) + Long.parseLong(change))
+                    .getBytes(UTF_8);
+        }
         BigDecimal sum = Values.decimal(name, change).add(Values.decimal(name, before));
         if (sum.scale() == 0
                 && sum.unscaledValue().bitLength() >= Long.SIZE

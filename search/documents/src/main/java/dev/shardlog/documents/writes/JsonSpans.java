@@ -171,7 +171,8 @@ final class JsonSpans {
         }
     }
 
-    private static boolean isPlain(byte[] json, int start, int end) {
+    /** Whether it is ASCII with no escape. */
+    static boolean isPlain(byte[] json, int start, int end) {
         for (int i = start; i < end; i++) {
             if (json[i] < 0 || json[i] == '\\') {
                 return false;
@@ -192,6 +193,14 @@ final class JsonSpans {
         try (JsonParser parser = JsonObject.enter(alone)) {
             return parser.nextName();
         }
+    }
+
+    /** Where the value ends that starts at some place. */
+    static int endOfValue(byte[] bytes, int start) {
+        JsonSpans spans = new JsonSpans(bytes);
+        spans.at = start;
+        spans.skipValue();
+        return spans.at;
     }
 
     private void skipValue() {
@@ -241,15 +250,19 @@ final class JsonSpans {
 
     /** -1 if there is none. */
     static int indexOf(byte[] bytes, int from, byte wanted) {
+        return indexOf(bytes, from, bytes.length, wanted);
+    }
+
+    static int indexOf(byte[] bytes, int from, int to, byte wanted) {
         long eight = ONES * (wanted & 0xFF);
         int at = from;
-        while (at + Long.BYTES <= bytes.length && !hasZeroByte(eight ^ Bytes.getLong(bytes, at))) {
+        while (at + Long.BYTES <= to && !hasZeroByte(eight ^ Bytes.getLong(bytes, at))) {
             at += Long.BYTES;
         }
-        while (at < bytes.length && bytes[at] != wanted) {
+        while (at < to && bytes[at] != wanted) {
             at++;
         }
-        return at < bytes.length ? at : -1;
+        return at < to ? at : -1;
     }
 
     /** Whether none of eight bytes is a quote or a backslash. */

@@ -115,16 +115,6 @@ final class Members {
         return byName().getOrDefault(other.name(theirs), -1);
     }
 
-    /** Whether an earlier name has the same bytes as the last. */
-    boolean repeatsLastName() {
-        for (int member = 0; member < size - 1; member++) {
-            if (hasNameOf(member, this, size - 1)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     boolean has(String name) {
         return byName().containsKey(name);
     }

@@ -275,8 +275,28 @@ public final class NestedObjects {
             return NO_OUTLINE;
         }
         StringBuilder outline = objects.structure();
-        objects.textOrdinals.build().forEach(ordinal -> outline.append(ordinal).append(','));
-        return outline.toString().getBytes(UTF_8);
+        objects.textOrdinals.build().forEach(ordinal -> outlineText(outline, ordinal));
+        return bytesOf(outline);
+    }
+
+    /** An outline has each child, by path and ordinal, then the {@linkplain #endStructure end} of those, and then each value of text. */
+    static void outlineChild(StringBuilder outline, String path, int ordinal, int parentOrdinal) {
+        if (ordinal == 0) {
+            outline.append('[').append(path.length()).append(':').append(path);
+        }
+        outline.append(parentOrdinal).append(',');
+    }
+
+    static StringBuilder endStructure(StringBuilder outline) {
+        return outline.append(']');
+    }
+
+    static void outlineText(StringBuilder outline, int ordinal) {
+        outline.append(ordinal).append(',');
+    }
+
+    static byte[] bytesOf(@Nullable StringBuilder outline) {
+        return outline == null ? NO_OUTLINE : outline.toString().getBytes(UTF_8);
     }
 
     /** Whether both have the same children, in the same parents, whatever their values. */
@@ -288,11 +308,8 @@ public final class NestedObjects {
     private StringBuilder structure() {
         StringBuilder structure = new StringBuilder();
         for (Part child : children) {
-            if (child.ordinal == 0) {
-                structure.append('[').append(child.path.length()).append(':').append(child.path);
-            }
-            structure.append(requireNonNull(child.parent).ordinal).append(',');
+            outlineChild(structure, child.path, child.ordinal, requireNonNull(child.parent).ordinal);
         }
-        return structure.append(']');
+        return endStructure(structure);
     }
 }

@@ -3,9 +3,7 @@ package dev.shardlog.documents.writes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -81,37 +79,13 @@ final class NestedPatch implements JsonSpans.ObjectTest {
         return patch.replace(source, present.merge(adds ? new JsonObject(present.sums(given)) : given));
     }
 
-    /** The same for a skeleton, if the key is live and the values are a {@link FlatPatch}. Otherwise null. */
-    static @Nullable Amendment amend(Mapping mapping, LogRecord record, byte[] before) {
-        Members doc = FlatJson.ofTwoLevels(record.write().doc());
-        NestedPatch patch = doc == null ? null : of(doc);
-        if (patch == null
-                || !mapping.isNested(patch.path)
-                || !patch.hasLiveKey(mapping)
-                || !JsonSpans.anyObject(before, patch.path, patch)) {
-            return null;
-        }
-        Amendment own = FlatPatch.apply(
-                mapping,
-                record,
-                null,
-                patch.path + ".",
-                patch.values,
-                Arrays.copyOfRange(before, patch.start, patch.end));
-        if (own == null) {
-            return null;
-        }
-        byte[] after = patch.replace(before, own.skeleton());
-        FieldOptions.Nesting nesting = requireNonNull(
-                requireNonNull(mapping.fields().get(patch.path)).options().nesting());
-        return new Amendment(after, sink -> {
-            if (nesting.inParent() || nesting.inRoot()) {
-                LiveValues.compare(mapping, before, after, sink);
-            } else {
-                sink.enter(patch.path, patch.ordinal);
-                own.changes().tell(sink);
-            }
-        });
+    /** Where an object starts, and its {@linkplain NestedObjects ordinal}. */
+    record Place(int start, int ordinal) {}
+
+    /** The object that a well-formed patch is for. Null if there is none. */
+    static @Nullable Place find(byte[] doc, byte[] json) {
+        NestedPatch patch = requireNonNull(of(JsonSpans.of(doc)));
+        return JsonSpans.anyObject(json, patch.path, patch) ? new Place(patch.start, patch.ordinal) : null;
     }
 
     /** A document with nothing but the values of a patch. */
@@ -125,16 +99,6 @@ final class NestedPatch implements JsonSpans.ObjectTest {
             json = "{" + StringNode.valueOf(name) + ":" + json + "}";
         }
         return json.getBytes(UTF_8);
-    }
-
-    private boolean hasLiveKey(Mapping mapping) {
-        for (int member = 0; member < key.size(); member++) {
-            if (Cut.isText(
-                    mapping.fields().get(path + "." + key.name(member)), key.end(member) - key.valueStart(member))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     @Override

@@ -47,6 +47,7 @@ class FlatPatchTest {
                     .split(" "));
     private static final String STRAYS = " \t\n\f\0,:\"\\{}-+.0e\u007f\u00c3\u00ff";
 
+    private final FieldTree fields = new FieldTree();
     private final Random random = new Random(1);
 
     static IntStream rules() {
@@ -73,12 +74,12 @@ class FlatPatchTest {
         assertThat(taken).isGreaterThan(1000);
     }
 
-    private static boolean isTakenRightly(Mapping mapping, LogRecord record, Conditions conditions, byte[] source)
+    private boolean isTakenRightly(Mapping mapping, LogRecord record, Conditions conditions, byte[] source)
             throws IOException {
         Cut cut = Cut.of(mapping, source);
         Amendment amendment;
         try {
-            amendment = FlatPatch.apply(mapping, record, conditions, cut.skeleton());
+            amendment = FlatPatch.apply(fields, mapping, record, conditions, cut.skeleton());
         } catch (Failure misfit) {
             return false;
         }

@@ -9,6 +9,8 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.LiveValues;
 import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.ParsedSource;
+import dev.shardlog.documents.writes.SourceParser;
 import dev.shardlog.documents.writes.StoredDocument;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
@@ -88,6 +90,7 @@ final class DocumentTable implements Documents {
     private final ShownDocuments shown;
     private final PendingDocuments pending;
     private final Workload workload;
+    private final SourceParser parser = new SourceParser();
     private final Function<String, @Nullable Mapping> mappingsAtOpening;
     private final long mostInShard;
 
@@ -121,6 +124,11 @@ final class DocumentTable implements Documents {
         return lookup.found;
     }
 
+    @Override
+    public SourceParser parser() {
+        return parser;
+    }
+
     private Lookup lookUp(String scope, String id) throws IOException {
         Lookup known = last;
         last = null;
@@ -138,7 +146,7 @@ final class DocumentTable implements Documents {
 
     @Override
     public @Nullable String tryIndexing(Mapping mapping, byte[] source, int writeBytes, boolean strict) {
-        return workload.tryIndexing(mapping, source, writeBytes, strict);
+        return workload.tryIndexing(mapping, source, parser.parse(mapping, source), writeBytes, strict);
     }
 
     @Override
@@ -160,13 +168,16 @@ final class DocumentTable implements Documents {
             }
             return;
         }
-        Cut cut = note ? Cut.allText(now.source()) : Cut.of(mapping, now.source());
+        ParsedSource parsed = note ? null : parser.parse(mapping, now.source());
+        Cut cut = parsed != null ? parsed.cut() : note ? Cut.allText(now.source()) : Cut.of(mapping, now.source());
         Row row = Row.of(lookup.key, shard, now.version(), now.seqNo(), cut);
         if (!note) {
             learn(mapping, shard);
         }
         if (old != null && row.hasTextOf(old.row)) {
-            amend(old, row, mapping, ColumnChanges.between(mapping, old.row, row));
+            LiveValues.Changes changes =
+                    parsed == null || old.place == null ? null : parsed.changesFrom(old.row.skeleton());
+            amend(old, row, mapping, changes != null ? changes : ColumnChanges.between(mapping, old.row, row));
         } else if (old != null && old.pending != null) {
             pending.change(old.pending, row, cut.text());
         } else {

@@ -8,6 +8,7 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.CompletionInput;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.NestedObjects;
+import dev.shardlog.documents.writes.ParsedSource;
 import dev.shardlog.index.analysis.WorkMeter;
 import dev.shardlog.index.text.Words;
 import dev.shardlog.runtime.Failure;
@@ -102,6 +103,18 @@ final class TermMaker implements DocumentWalker.Sink {
             }
         });
         return maker;
+    }
+
+    /** The same for one that may have been parsed. Its values come in another order, on which only the reason of a loss depends. */
+    static TermMaker tried(Mapping mapping, byte[] source, @Nullable ParsedSource parsed, Bounds bounds) {
+        if (parsed != null) {
+            TermMaker maker = new TermMaker(mapping, bounds, Output.NOWHERE);
+            maker.contain(() -> parsed.walk(maker));
+            if (!mapping.definition().nests() || (maker.loss == null && !maker.isSpent())) {
+                return maker;
+            }
+        }
+        return tried(mapping, source, bounds);
     }
 
     /**
@@ -216,9 +229,23 @@ final class TermMaker implements DocumentWalker.Sink {
                     path,
                     field,
                     words -> analyse(path, text, () -> counted(path, words).analyse(Analyzers.of(analysis), text)));
-        } else if (admits(path, BYTES_PER_PLAIN_BYTE * (1L + utf8Length(text)))) {
+        } else if (admitsPlain(path, utf8Length(text))) {
             output.plainText(path, field, text, analysis);
         }
+    }
+
+    @Override
+    public boolean textOfLength(String path, Field field, int textBytes) {
+        boolean enough =
+                output.equals(Output.NOWHERE) && mapping.analysisOf(field).isPlain();
+        if (enough) {
+            admitsPlain(path, textBytes);
+        }
+        return enough;
+    }
+
+    private boolean admitsPlain(String path, int textBytes) {
+        return admits(path, BYTES_PER_PLAIN_BYTE * (1L + textBytes));
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Amendment;
 import dev.shardlog.documents.writes.LiveValues;
+import dev.shardlog.documents.writes.ParsedSource;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,9 @@ public final class Workload {
 
     /** See {@link dev.shardlog.documents.writes.Documents#tryIndexing}. */
     @Nullable
-    String tryIndexing(Mapping mapping, byte[] source, int writeBytes, boolean strict) {
-        TermMaker maker = TermMaker.tried(mapping, source, strict ? TermMaker.Bounds.LIMIT : TermMaker.Bounds.APPLIED);
+    String tryIndexing(Mapping mapping, byte[] source, @Nullable ParsedSource parsed, int writeBytes, boolean strict) {
+        TermMaker maker =
+                TermMaker.tried(mapping, source, parsed, strict ? TermMaker.Bounds.LIMIT : TermMaker.Bounds.APPLIED);
         triedSource = source;
         triedCost = noted(maker, Math.min(source.length, USUAL_BYTES_PER_PATCH_BYTE * writeBytes));
         return strict ? maker.loss() : null;
