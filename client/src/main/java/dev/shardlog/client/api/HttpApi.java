@@ -168,6 +168,11 @@ public final class HttpApi implements AutoCloseable {
         return json("GET", "/_cluster/status", null, Status.class);
     }
 
+    /** Whether every shard, partition and quorum would go on without a node. */
+    public CompletableFuture<StopVerdict> canStop(String node) {
+        return json("GET", "/_cluster/nodes/" + escape(node) + "/_can_stop", null, StopVerdict.class);
+    }
+
     /** Declares that a node which is down, and its disk, will never answer again. */
     public CompletableFuture<DeclaredLost> declareLost(String node) {
         return json("POST", "/_cluster/nodes/" + escape(node) + DECLARE_LOST, null, DeclaredLost.class);

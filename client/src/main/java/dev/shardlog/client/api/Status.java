@@ -34,6 +34,8 @@ public record Status(
      * One node.
      *
      * @param liveness {@code up}, {@code down}, {@code lost}, or {@code absent} if it has never joined
+     * @param release that of its latest run, such as 0.7.0; empty if that was earlier
+     * @param format the highest format level that this release knows
      * @param http the base URL of a writer or an indexer; otherwise empty
      * @param shards how many shards it owns or holds a replica of
      * @param waitingFor why it is not caught up; empty when it is
@@ -44,6 +46,8 @@ public record Status(
             String role,
             String zone,
             String liveness,
+            String release,
+            int format,
             String http,
             int shards,
             String waitingFor,

@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import java.util.Objects;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param backend the backend that a broker or an object-log service belongs to; otherwise empty
  * @param http the base URL of a writer or an indexer; otherwise empty
  * @param format the highest format level that its release knows; 0 for 0.2.0 and earlier
+ * @param release the name of that release; empty before 0.7.0
  * @param retained whether a broker that is both removed and lost has yet to be let go, so that it may still come back
  * @param bucketKey a hash of the access key that an object store takes, or that an object-log service uses; 0 if not known
  * @param absences how often this run has been judged down, if it is a broker's
@@ -25,6 +28,7 @@ public record Member(
         long incarnation,
         Liveness liveness,
         int format,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String release,
         boolean retained,
         long bucketKey,
         int absences) {
@@ -41,7 +45,7 @@ public record Member(
             String http,
             long incarnation,
             Liveness liveness) {
-        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false, 0, 0);
+        this(name, role, zone, backend, address, http, incarnation, liveness, 0, "", false, 0, 0);
     }
 
     public boolean up() {
@@ -49,10 +53,11 @@ public record Member(
     }
 
     public Member with(long run, Liveness now) {
-        return new Member(name, role, zone, backend, address, http, run, now, format, false, bucketKey, absences);
+        return new Member(
+                name, role, zone, backend, address, http, run, now, format, release, false, bucketKey, absences);
     }
 
-    public Member knowing(int highestFormat) {
+    public Member knowing(int highestFormat, String releaseName) {
         return new Member(
                 name,
                 role,
@@ -63,6 +68,7 @@ public record Member(
                 incarnation,
                 liveness,
                 highestFormat,
+                releaseName,
                 retained,
                 bucketKey,
                 absences);
@@ -79,6 +85,7 @@ public record Member(
                 incarnation,
                 liveness,
                 format,
+                release,
                 retained,
                 bucketKey,
                 absences + 1);
@@ -86,13 +93,37 @@ public record Member(
 
     Member retain() {
         return new Member(
-                name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey, absences);
+                name,
+                role,
+                zone,
+                backend,
+                address,
+                http,
+                incarnation,
+                liveness,
+                format,
+                release,
+                true,
+                bucketKey,
+                absences);
     }
 
     /** @param accessKey null if credentials are found the usual AWS ways */
     public Member usingBucketKey(@Nullable String accessKey) {
         long hash = 2L * Objects.hashCode(accessKey) + 1;
         return new Member(
-                name, role, zone, backend, address, http, incarnation, liveness, format, retained, hash, absences);
+                name,
+                role,
+                zone,
+                backend,
+                address,
+                http,
+                incarnation,
+                liveness,
+                format,
+                release,
+                retained,
+                hash,
+                absences);
     }
 }

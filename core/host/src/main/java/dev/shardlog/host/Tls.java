@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tls {
     /** Plain TCP. */
-    public static final Tls OFF = new Tls(Trust.SYSTEM, null, null, null, null);
+    public static final Tls OFF = new Tls(Trust.SYSTEM, null, null, null, List.of());
 
     static final String PROTOCOL = "TLSv1.3";
 
@@ -40,7 +40,7 @@ public final class Tls {
             @Nullable SslContext dialing,
             @Nullable SslContext binary,
             @Nullable SslContext http,
-            @Nullable Instant expiry) {}
+            List<X509Certificate> path) {}
 
     private volatile Contexts contexts;
 
@@ -49,8 +49,8 @@ public final class Tls {
             @Nullable SslContext dialing,
             @Nullable SslContext binary,
             @Nullable SslContext http,
-            @Nullable Instant expiry) {
-        this.contexts = new Contexts(trust, dialing, binary, http, expiry);
+            List<X509Certificate> path) {
+        this.contexts = new Contexts(trust, dialing, binary, http, path);
     }
 
     /** Later connections use the other's certificate and authorities.  */
@@ -66,7 +66,7 @@ public final class Tls {
 
     /** A client has no certificate, and does not listen. */
     public static Tls client(Trust trust) {
-        return new Tls(trust, build(dialer(trust)), null, null, null);
+        return new Tls(trust, build(dialer(trust)), null, null, List.of());
     }
 
     /** A node shows one certificate both as a listener and as a dialer. The file may go on with its issuers. */
@@ -89,12 +89,29 @@ public final class Tls {
                         .trustManager(trust.managers())
                         .clientAuth(ClientAuth.OPTIONAL)),
                 build(SslContextBuilder.forServer(key, chain).trustManager(trust.managers())),
-                trust.endOf(chain));
+                trust.pathOf(chain));
     }
 
     /** When the process's own certificate ends, or one of its issuers if that is sooner. */
     public Optional<Instant> expiry() {
-        return Optional.ofNullable(contexts.expiry());
+        return contexts.path().stream()
+                .map(each -> each.getNotAfter().toInstant())
+                .min(Instant::compareTo);
+    }
+
+    /** When the authority began that vouches for the process's own certificate. Empty if it trusts none that does. */
+    public Optional<Instant> ownAuthority() {
+        Contexts now = contexts;
+        return latestStart(now.path().stream().filter(now.trust().authorities()::contains));
+    }
+
+    /** When the youngest of the authorities that it trusts began. */
+    public Optional<Instant> newestAuthority() {
+        return latestStart(contexts.trust().authorities().stream());
+    }
+
+    private static Optional<Instant> latestStart(Stream<X509Certificate> authorities) {
+        return authorities.map(each -> each.getNotBefore().toInstant()).max(Instant::compareTo);
     }
 
     /** Why a connection failed, if the other end cannot be trusted as it stands; trying again will not help. */

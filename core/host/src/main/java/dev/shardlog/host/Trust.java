@@ -5,9 +5,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -30,14 +28,13 @@ public final class Trust {
         return new Trust(Pem.certificates(pem));
     }
 
-    /** When the first certificate ends on the path from a chain's own through its issuers, as far as they are known here. */
-    Instant endOf(List<X509Certificate> chain) {
+    /** A chain's own certificate and then its issuers, as far as they are known here. */
+    List<X509Certificate> pathOf(List<X509Certificate> chain) {
         List<X509Certificate> issuers = new ArrayList<>(chain.subList(1, chain.size()));
         issuers.addAll(authorities);
-        X509Certificate step = chain.getFirst();
-        Instant end = step.getNotAfter().toInstant();
-        while (!authorities.contains(step)) {
-            X500Principal wanted = step.getIssuerX500Principal();
+        List<X509Certificate> path = new ArrayList<>(List.of(chain.getFirst()));
+        while (!authorities.contains(path.getLast())) {
+            X500Principal wanted = path.getLast().getIssuerX500Principal();
             // An issuer that has been renewed may be listed twice.
             Optional<X509Certificate> issuer = issuers.stream()
                     .filter(candidate -> candidate.getSubjectX500Principal().equals(wanted))
@@ -46,10 +43,13 @@ public final class Trust {
                 break;
             }
             issuers.removeIf(candidate -> candidate.getSubjectX500Principal().equals(wanted));
-            step = issuer.get();
-            end = Collections.min(List.of(end, step.getNotAfter().toInstant()));
+            path.add(issuer.get());
         }
-        return end;
+        return path;
+    }
+
+    List<X509Certificate> authorities() {
+        return authorities;
     }
 
     boolean includes(Trust other) {

@@ -2,9 +2,6 @@ package dev.shardlog.log;
 
 import static dev.shardlog.testkit.Pins.assertKept;
 
-import dev.shardlog.testkit.Pins;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
@@ -12,8 +9,11 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Wire;
+import dev.shardlog.testkit.Pins;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 @Tag(Pins.TAG)
 class LayoutsTest {
@@ -21,8 +21,8 @@ class LayoutsTest {
     private static final Segment ENDED =
             new Segment(new SegmentId(3, 2, 0), null, "brokers", PLACE, 0, true, new Segment.End(40, 1000, 512));
     private static final Segment OPEN = Segment.open(new SegmentId(3, 2, 1), "objects", PLACE, 39);
-    private static final List<Write> WRITES = List.of(
-            Write.upsert("shop", "a", "{}"), Write.add("shop", "b", "{\"n\":1}"), Write.delete("shop", "c"));
+    private static final List<Write> WRITES =
+            List.of(Write.upsert("shop", "a", "{}"), Write.add("shop", "b", "{\"n\":1}"), Write.delete("shop", "c"));
 
     private static Entry numbered(Entry entry) {
         entry.number(new ProducerId(100, 1), 5, 2);
@@ -44,7 +44,9 @@ class LayoutsTest {
 
     @Test
     void whatTiesSegmentsTogether() {
-        assertKept("log.origin", Origin.of(OPEN, ENDED, 38, new Origin.Epoch(0, 1, 0)).encode());
+        assertKept(
+                "log.origin",
+                Origin.of(OPEN, ENDED, 38, new Origin.Epoch(0, 1, 0)).encode());
         assertKept("log.roll-note", RollNote.encode(OPEN, true));
         assertKept("log.chain", Wire.encode(new Chain(2, 0, List.of(ENDED, OPEN))));
     }

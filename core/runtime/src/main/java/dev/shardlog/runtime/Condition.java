@@ -72,6 +72,11 @@ public record Condition(
     /** Present once any node's certificate has ended, so that no new connection to it can be made. */
     public static final String CERTIFICATE_ENDED = "certificate_ended";
 
+    /** In seconds since 1970, when the authority of a node's certificate began, and the youngest one that it trusts. */
+    public static final String OWN_AUTHORITY = "certificate_authority_s";
+
+    public static final String NEWEST_AUTHORITY = "newest_authority_s";
+
     /** The metadata leader adds it to a writer's figures: 1 once the writer has shown that it can take more shards. */
     public static final String FIT = "fit";
 

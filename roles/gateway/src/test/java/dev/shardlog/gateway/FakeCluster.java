@@ -364,6 +364,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
+    public CompletableFuture<Condition> condition(Member run, Duration timeout) {
+        return later(true, () -> Condition.READY);
+    }
+
+    @Override
     public CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout) {
         return later(true, () -> {
             if (silent.contains(writer.host())) {

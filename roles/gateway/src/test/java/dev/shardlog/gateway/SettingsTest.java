@@ -45,6 +45,7 @@ final class SettingsTest {
                                 old.incarnation() + 1,
                                 Liveness.UP,
                                 format,
+                                "",
                                 false,
                                 0,
                                 0),

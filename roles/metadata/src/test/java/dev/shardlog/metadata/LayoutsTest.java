@@ -3,20 +3,12 @@ package dev.shardlog.metadata;
 import static dev.shardlog.testkit.Pins.assertKept;
 
 import dev.shardlog.testkit.Pins;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import java.util.Collections;
-import dev.shardlog.cluster.BackendSpec;
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Settings;
-import dev.shardlog.cluster.CheckedState;
-import dev.shardlog.runtime.Wire;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 @Tag(Pins.TAG)
 class LayoutsTest {
@@ -24,7 +16,9 @@ class LayoutsTest {
     @Test
     void aMembersFile() throws IOException {
         SimDisk disk = new SimDisk(new Random(1));
-        StoreFormat.write(disk.open("file"), new Image(3, Image.EMPTY.snapshot(), List.of(new Image.Entry(1, 2, Decision.NOTHING))));
+        StoreFormat.write(
+                disk.open("file"),
+                new Image(3, Image.EMPTY.snapshot(), List.of(new Image.Entry(1, 2, Decision.NOTHING))));
         assertKept("metadata.file", disk.peek("file"));
     }
 }

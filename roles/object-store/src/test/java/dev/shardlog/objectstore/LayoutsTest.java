@@ -3,12 +3,12 @@ package dev.shardlog.objectstore;
 import static dev.shardlog.testkit.Pins.assertKept;
 
 import dev.shardlog.testkit.Pins;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 @Tag(Pins.TAG)
 class LayoutsTest {

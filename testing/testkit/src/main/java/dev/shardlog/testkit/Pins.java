@@ -37,7 +37,9 @@ public record Pins(Path folder, Levels levels, boolean pinning) {
     public void assertBytes(String name, IntFunction<byte[]> sampleAt) {
         check(
                 name + ".hex",
-                level -> HexFormat.of().formatHex(sampleAt.apply(level)).replaceAll("(.{1," + 2 * BYTES_PER_LINE + "})", "$1\n"),
+                level -> HexFormat.of()
+                        .formatHex(sampleAt.apply(level))
+                        .replaceAll("(.{1," + 2 * BYTES_PER_LINE + "})", "$1\n"),
                 (pinned, now) -> assertThat(now).isEqualTo(pinned));
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.cli;
 
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -15,6 +16,6 @@ final class ReleaseCommand extends CliCommand {
         if (!checkout.maven(List.of("-q", "-Prelease", "-pl", "tools/cli", "-am", "clean", "deploy"))) {
             throw Failure.invalid("the build failed");
         }
-        out.println(checkout.root().resolve("target/release/shardlog-" + Shardlog.VERSION + ".tar.gz"));
+        out.println(checkout.root().resolve("target/release/shardlog-" + Levels.OWN.release() + ".tar.gz"));
     }
 }

@@ -9,9 +9,11 @@ import dev.shardlog.cli.nodes.DownCommand;
 import dev.shardlog.cli.nodes.InitCommand;
 import dev.shardlog.cli.nodes.MoveBucketCommand;
 import dev.shardlog.cli.nodes.RecoverCommand;
+import dev.shardlog.cli.nodes.RollCommand;
 import dev.shardlog.cli.nodes.RunCommand;
 import dev.shardlog.cli.nodes.UpCommand;
 import dev.shardlog.cli.operate.AcceptLossCommand;
+import dev.shardlog.cli.operate.CanStopCommand;
 import dev.shardlog.cli.operate.ConsumersCommand;
 import dev.shardlog.cli.operate.DeclareLostCommand;
 import dev.shardlog.cli.operate.DrainCommand;
@@ -28,6 +30,7 @@ import dev.shardlog.cli.operate.WaitCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.NodeMain;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Printable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -45,7 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "shardlog",
         description = "A search database whose write-ahead log moves between brokers and object storage under load.",
-        version = "shardlog " + Shardlog.VERSION,
+        versionProvider = Shardlog.Version.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,
@@ -54,8 +57,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
+            RollCommand.class,
             StatusCommand.class,
             WaitCommand.class,
+            CanStopCommand.class,
             SwitchCommand.class,
             SteerCommand.Pause.class,
             SteerCommand.Resume.class,
@@ -86,7 +91,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReleaseCommand.class
         })
 public final class Shardlog {
-    static final String VERSION = "0.7.0";
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"shardlog " + Levels.OWN.release()};
+        }
+    }
 
     private Shardlog() {}
 

@@ -58,6 +58,14 @@ final class ProcessFigures {
         figures.put(Condition.CROSS_ZONE_QUERY_BYTES, queryBytes);
         List<String> problems = new ArrayList<>(node.diskMonitor().problems());
         problems.addAll(node.keyring().problems());
+        credentials
+                .tls()
+                .ownAuthority()
+                .ifPresent(start -> figures.put(Condition.OWN_AUTHORITY, start.getEpochSecond()));
+        credentials
+                .tls()
+                .newestAuthority()
+                .ifPresent(start -> figures.put(Condition.NEWEST_AUTHORITY, start.getEpochSecond()));
         credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
             if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.host.Tls;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +144,25 @@ class KeyringTest {
         assertThatThrownBy(() -> leftBehind.dial(one)).hasMessageContaining("not trusted");
         other.change(OLD, nextAlone);
         assertThatThrownBy(() -> other.dial(one)).hasMessageContaining("secret is wrong");
+    }
+
+    @Test
+    void aNodeKnowsThatItsCertificateIsOld() throws IOException, InterruptedException {
+        Peer one = new Peer("broker-1");
+        Tls tls = one.keyring.credentials().tls();
+        Instant old = tls.ownAuthority().orElseThrow();
+        Thread.sleep(1000); // Certificates count in seconds.
+        Authority next = Authority.create(dir.resolve("next"));
+        String nextAlone = Files.readString(dir.resolve("next/ca.pem"));
+
+        one.change(OLD, Files.readString(dir.resolve("ca.pem")) + nextAlone);
+        assertThat(tls.ownAuthority()).contains(old);
+        assertThat(tls.newestAuthority().orElseThrow()).isAfter(old);
+
+        next.issue(List.of("127.0.0.1"), Authority.NODE_LIFE, one.home.resolve("tls"));
+        one.keyring.reload();
+        assertThat(one.keyring.problems()).isEmpty();
+        assertThat(tls.ownAuthority().orElseThrow()).isAfter(old);
     }
 
     @Test

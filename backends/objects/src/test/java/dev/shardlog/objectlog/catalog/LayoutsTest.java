@@ -2,12 +2,12 @@ package dev.shardlog.objectlog.catalog;
 
 import static dev.shardlog.testkit.Pins.assertKept;
 
-import dev.shardlog.testkit.Pins;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.testkit.Pins;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 @Tag(Pins.TAG)
 class LayoutsTest {

@@ -10,11 +10,13 @@ import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Roster;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.status.AskCondition;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.PauseWatch;
 import dev.shardlog.runtime.Presence;
@@ -59,8 +61,14 @@ public final class Membership implements Presence {
         this.loop = loop;
         this.pauses = new PauseWatch(loop);
         this.metadata = metadata;
-        this.self = newRunOf(node.knowing(metadata.release().format()));
+        this.self = newRunOf(node.knowing(metadata.release().format(), Levels.OWN.release()));
         metadata.relayAs(node.name());
+        metadata.network().serve(AskCondition.class, asked -> {
+            if (asked.incarnation() != incarnation()) {
+                throw Failure.retryable("that run of " + name() + " has ended");
+            }
+            return completedFuture(condition);
+        });
 
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);

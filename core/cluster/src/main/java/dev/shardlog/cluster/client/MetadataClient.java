@@ -311,6 +311,10 @@ public final class MetadataClient implements Metadata {
         return state().isCreated() ? Metadata.super.locate(member) : queries().locate(member);
     }
 
+    Network network() {
+        return network;
+    }
+
     Release release() {
         return release;
     }

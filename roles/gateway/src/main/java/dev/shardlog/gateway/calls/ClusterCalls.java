@@ -3,12 +3,14 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,9 @@ public interface ClusterCalls {
 
     /** The shards whose writes a writer does not get confirmed, by its own word. It needs no metadata. */
     CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout);
+
+    /** What this run of a node says of itself. It fails if another run has taken its place. */
+    CompletableFuture<Condition> condition(Member run, Duration timeout);
 
     /** Completes if a writer answers at all. */
     default CompletableFuture<?> ping(Address writer, Duration timeout) {

@@ -4,8 +4,10 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.Router;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.detour.NodeDetours;
+import dev.shardlog.cluster.status.AskCondition;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
@@ -16,6 +18,7 @@ import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -97,6 +100,11 @@ public final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout) {
         return network.call(writer, new AskUnwritable(), timeout);
+    }
+
+    @Override
+    public CompletableFuture<Condition> condition(Member run, Duration timeout) {
+        return network.call(run.address(), new AskCondition(run.incarnation()), timeout);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Asks the cluster how it is. Every wait is bounded, because operators ask most when something does not answer. */
@@ -151,11 +152,21 @@ public final class Surveyor {
     }
 
     private CompletableFuture<Map<String, List<Integer>>> unwritable(List<Member> writers) {
-        return Futures.all(writers.stream()
-                        .map(writer -> attempt(
-                                WRITER_WAIT,
-                                cluster.unwritable(writer.address(), WRITER_WAIT)
-                                        .thenApply(shards -> Map.entry(writer.name(), shards))))
+        return askEach(writers, writer -> cluster.unwritable(writer.address(), WRITER_WAIT));
+    }
+
+    /** What the runs that are up in this state say of themselves, as far as they answer. Never fails. */
+    public CompletableFuture<Map<String, Condition>> askNodes(ClusterState state) {
+        return askEach(
+                state.members().values().stream().filter(Member::up).toList(),
+                node -> cluster.condition(node, WRITER_WAIT));
+    }
+
+    private <T> CompletableFuture<Map<String, T>> askEach(
+            List<Member> nodes, Function<Member, CompletableFuture<T>> question) {
+        return Futures.all(nodes.stream()
+                        .map(node -> attempt(
+                                WRITER_WAIT, question.apply(node).thenApply(answer -> Map.entry(node.name(), answer))))
                         .toList())
                 .thenApply(answers -> answers.stream()
                         .flatMap(Optional::stream)

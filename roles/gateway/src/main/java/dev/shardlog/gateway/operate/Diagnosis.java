@@ -195,6 +195,7 @@ final class Diagnosis {
                 condition(node.name()).problems().forEach(problem -> reasons.add(node.name() + ": " + problem));
             }
         }
+        reasons.addAll(Rotation.stragglers(nodes));
         String change = LayoutViews.of(state, conditions()).change();
         if (!change.isEmpty()) {
             reasons.add(change);
@@ -284,7 +285,7 @@ final class Diagnosis {
                 .toList();
     }
 
-    private static boolean uses(Shard shard, String backend) {
+    static boolean uses(Shard shard, String backend) {
         return shard.desired().equals(backend)
                 || shard.backend().equals(backend)
                 || shard.chain().unended().stream()
@@ -360,7 +361,17 @@ final class Diagnosis {
                 .expected()
                 .forEach((name, role) -> nodes.put(
                         name,
-                        new NodeView(name, role.label(), "", ABSENT, "", shards.getOrDefault(name, 0), "", Map.of())));
+                        new NodeView(
+                                name,
+                                role.label(),
+                                "",
+                                ABSENT,
+                                "",
+                                0,
+                                "",
+                                shards.getOrDefault(name, 0),
+                                "",
+                                Map.of())));
         for (Member member : state.members().values()) {
             if (!state.hasLeft(member.name())) {
                 Condition condition = member.up() ? condition(member.name()) : Condition.READY;
@@ -371,6 +382,8 @@ final class Diagnosis {
                                 member.role().label(),
                                 member.zone(),
                                 member.liveness().name().toLowerCase(Locale.ROOT),
+                                member.release(),
+                                member.format(),
                                 member.http(),
                                 shards.getOrDefault(member.name(), 0),
                                 condition.waitingFor(),

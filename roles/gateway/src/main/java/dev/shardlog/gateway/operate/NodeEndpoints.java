@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.host.HttpServer.Reply;
@@ -15,12 +16,13 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code _nodes} and {@code _nodes/stats}, for the nodes that are up and serve HTTP. A figure that no heartbeat has is left out. */
+/** Whether a node can stop, and {@code _nodes} and {@code _nodes/stats} for those that are up and serve HTTP. A figure that no heartbeat has is left out. */
 public final class NodeEndpoints {
     private final String self;
     private final Surveyor surveyor;
@@ -31,6 +33,7 @@ public final class NodeEndpoints {
     }
 
     public void addTo(RouteTable routes) {
+        routes.add(MONITOR, "GET /_cluster/nodes/{node}/_can_stop", this::canStop);
         for (String nodes : List.of("/_nodes", "/_nodes/_all", "/_nodes/_local")) {
             Predicate<Member> chosen =
                     member -> !nodes.endsWith("_local") || member.name().equals(self);
@@ -55,6 +58,13 @@ public final class NodeEndpoints {
                     }),
                     "timeout");
         }
+    }
+
+    private CompletableFuture<Reply> canStop(ApiCall call) {
+        return surveyor.survey()
+                .thenCompose(survey -> surveyor.askNodes(survey.state())
+                        .thenCompose(answered -> call.offload()
+                                .run(() -> Replies.ok(StopCheck.of(survey, answered, call.variable("node"))))));
     }
 
     private Reply list(Predicate<Member> chosen, BiConsumer<Member, ObjectNode> describe) {

@@ -87,7 +87,17 @@ class FormatsTest {
     @Test
     void bothCodecsKeepTheirBytes() {
         Plain plain = new Plain(
-                true, -300, 1L << 40, 1.5f, -2.25, "caf\u00e9", new byte[] {1, 2}, new long[] {3, -4}, Side.RIGHT, null, Map.of("k", List.of(5L)));
+                true,
+                -300,
+                1L << 40,
+                1.5f,
+                -2.25,
+                "caf\u00e9",
+                new byte[] {1, 2},
+                new long[] {3, -4},
+                Side.RIGHT,
+                null,
+                Map.of("k", List.of(5L)));
         Pins.OF_CHECKOUT.assertBytes("codecs", level -> {
             ByteArrayOutputStream out = new ByteArrayOutputStream();
             Stream.of(plain, new Positional(plain)).forEach(value -> out.writeBytes(Wire.encode(value, level)));

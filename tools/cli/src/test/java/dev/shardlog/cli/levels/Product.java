@@ -30,7 +30,9 @@ final class Product {
             List.of("core", "search", "client", "backends", "roles", "tools/recovery", "tools/node");
     private static final String SOURCES = "/src/main/java/";
     private static final Set<String> DECODERS = Set.of(
-            "dev/shardlog/runtime/Wire.decode", "dev/shardlog/host/Frames$Frame.step", "dev/shardlog/host/Frames$Frame.body");
+            "dev/shardlog/runtime/Wire.decode",
+            "dev/shardlog/host/Frames$Frame.step",
+            "dev/shardlog/host/Frames$Frame.body");
     private static final Pattern DRAWING = Pattern.compile("(?s)<pre>(.*?)</pre>");
 
     /** Every request, and every type that is named where bytes are decoded. */
@@ -48,7 +50,8 @@ final class Product {
                     .results()
                     .flatMap(drawing -> drawing.group(1).lines())
                     .filter(line -> line.indexOf('|') != line.lastIndexOf('|'))
-                    .forEach(line -> drawings.add(line.replaceAll("^\\s*\\*|\\s+", " ").strip()));
+                    .forEach(line ->
+                            drawings.add(line.replaceAll("^\\s*\\*|\\s+", " ").strip()));
             String path = source.toString();
             String name = path.substring(path.indexOf(SOURCES) + SOURCES.length(), path.length() - ".java".length());
             if (!name.endsWith("package-info")) {
@@ -64,7 +67,8 @@ final class Product {
         List<Path> sources = new ArrayList<>();
         for (String module : MODULES) {
             try (Stream<Path> files = Files.walk(Pins.CHECKOUT.resolve(module))) {
-                files.filter(file -> file.toString().contains(SOURCES) && file.toString().endsWith(".java"))
+                files.filter(file -> file.toString().contains(SOURCES)
+                                && file.toString().endsWith(".java"))
                         .forEach(sources::add);
             }
         }
@@ -89,9 +93,12 @@ final class Product {
         Instruction before = null;
         for (CodeElement element : code) {
             if (element instanceof InvokeInstruction call
-                    && DECODERS.contains(call.owner().asInternalName() + "." + call.name().stringValue())) {
-                if (before instanceof ConstantInstruction constant && constant.constantValue() instanceof ClassDesc named) {
-                    Class<?> decoded = named.resolveConstantDesc(MethodHandles.privateLookupIn(type, MethodHandles.lookup()));
+                    && DECODERS.contains(
+                            call.owner().asInternalName() + "." + call.name().stringValue())) {
+                if (before instanceof ConstantInstruction constant
+                        && constant.constantValue() instanceof ClassDesc named) {
+                    Class<?> decoded =
+                            named.resolveConstantDesc(MethodHandles.privateLookupIn(type, MethodHandles.lookup()));
                     if (decoded.getPackageName().startsWith("dev.shardlog")) {
                         roots.add(decoded);
                     }

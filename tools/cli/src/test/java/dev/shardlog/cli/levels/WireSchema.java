@@ -1,6 +1,5 @@
 package dev.shardlog.cli.levels;
 
-import java.lang.reflect.TypeVariable;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,6 +17,7 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.TypeVariable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,7 +105,9 @@ final class WireSchema {
         }
         if (!labels.containsKey(type)) {
             String label = "$"
-                    + type.getName().substring(type.getPackageName().length() + 1).replace('$', '.');
+                    + type.getName()
+                            .substring(type.getPackageName().length() + 1)
+                            .replace('$', '.');
             while (labels.containsValue(label)) {
                 label += "'";
             }
@@ -124,7 +126,9 @@ final class WireSchema {
         if (type.isEnum()) {
             return Gates.constantsAt(level, type).stream()
                             .map(constant -> constant.name()
-                                    + (standIn.isEmpty() ? "" : " as " + HexFormat.of().formatHex(Wire.encode(constant))))
+                                    + (standIn.isEmpty()
+                                            ? ""
+                                            : " as " + HexFormat.of().formatHex(Wire.encode(constant))))
                             .collect(joining(" | "))
                     + cbor;
         }

@@ -17,7 +17,7 @@ final class WaitCommandTest {
     void greenMustOutlastTheTimeToNoticeAStoppedNode(int scale, int seconds) {
         Map<String, Long> figures = Map.of(
                 Condition.DOWN_AFTER_MILLIS, new Timings(scale).patientSilence().toMillis());
-        NodeView member = new NodeView("metadata-1", "metadata", "", "up", "", 0, "", figures);
+        NodeView member = new NodeView("metadata-1", "metadata", "", "up", "", 0, "", 0, "", figures);
         assertThat(WaitCommand.steadyFor(List.of(member))).isEqualTo(Duration.ofSeconds(seconds));
     }
 }

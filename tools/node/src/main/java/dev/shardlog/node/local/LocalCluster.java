@@ -44,6 +44,7 @@ public final class LocalCluster {
     private static final Duration GREEN_WAIT = Duration.ofSeconds(20);
     private static final Duration TELL_GAP = Duration.ofSeconds(10);
     private static final Duration TERM_WAIT = Duration.ofSeconds(3);
+    private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(15);
     private static final Duration KILL_WAIT = Duration.ofMinutes(1);
 
     /** How long the nodes that this object starts may run. */
@@ -276,6 +277,16 @@ public final class LocalCluster {
             end(requireNonNull(leaves.get(true)), TERM_WAIT);
             manifest.listing(requireNonNull(leaves.get(false))).write(dir);
         }
+    }
+
+    /** Lets one node hand over its work, and returns when its process is gone. */
+    public void stop(String node) throws IOException, InterruptedException {
+        end(List.of(manifest().node(node)), HAND_OVER_WAIT);
+    }
+
+    /** Throws a {@link Failure} with the end of the node's log if it has no process. */
+    public void requireRunning(String node) throws IOException, InterruptedException {
+        requireRunning(manifest().node(node));
     }
 
     /** Kills one node, and returns when its process is gone. */

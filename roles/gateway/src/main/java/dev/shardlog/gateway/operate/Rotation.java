@@ -1,0 +1,40 @@
+package dev.shardlog.gateway.operate;
+
+import dev.shardlog.client.api.Status.NodeView;
+import dev.shardlog.runtime.Condition;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Names the nodes that are a step behind in a change of the certificate authority, and that the next step would cut off. */
+final class Rotation {
+    private Rotation() {}
+
+    static List<String> stragglers(List<NodeView> nodes) {
+        return Stream.of(
+                        behind(nodes, Condition.NEWEST_AUTHORITY)
+                                .map(names -> "the new authority is not trusted yet by " + names
+                                        + ", so use no certificate of it"),
+                        behind(nodes, Condition.OWN_AUTHORITY)
+                                .map(names -> "an old certificate is still used by " + names
+                                        + ", so keep trusting the old authority"))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<String> behind(List<NodeView> nodes, String figure) {
+        TreeMap<Long, List<String>> byStart = nodes.stream()
+                .filter(node -> node.figures().containsKey(figure))
+                .collect(Collectors.groupingBy(
+                        node -> node.figures().getOrDefault(figure, 0L),
+                        TreeMap::new,
+                        Collectors.mapping(NodeView::name, Collectors.toList())));
+        byStart.pollLastEntry();
+        return byStart.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        byStart.values().stream().flatMap(List::stream).sorted().collect(Collectors.joining(", ")));
+    }
+}
