@@ -31,7 +31,6 @@ public final class ReadAdmission {
     private static final double BUSY_READS_PER_S = 700;
 
     private final Loop loop;
-    private final ReadBatches batches;
 
     /** By token: the cost of its recent replies. Each tick halves it. */
     private final Map<String, Long> costs = new HashMap<>();
@@ -49,21 +48,21 @@ public final class ReadAdmission {
 
     public ReadAdmission(Loop loop) {
         this.loop = loop;
-        this.batches = new ReadBatches(loop);
+
         this.tickedNs = loop.nowNs();
         this.overloadEndsNs = tickedNs;
         loop.schedule(period, this::tick);
     }
 
     public RouteTable.Endpoint guarding(RouteTable.Endpoint reads) {
-        return call -> batches.run(() -> {
+        return call -> {
             String token = call.caller().name();
             admit(token);
             return reads.answer(call).thenApply(reply -> {
                 served(token, reply.body().length);
                 return reply;
             });
-        });
+        };
     }
 
     /** Throws {@code OVERLOADED} if there is no time for a read of this token. */
