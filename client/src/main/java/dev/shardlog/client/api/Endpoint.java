@@ -201,7 +201,7 @@ final class Endpoint {
                 aliveNs = heardNs;
                 suspects = false;
                 turns.answered();
-                reads.hear(response.headers().get(HttpApi.AVOID_HEADER, ""));
+                reads.hear(response.headers().get(HttpApi.AVOID_HEADER, ""), heardNs);
                 return response;
             }
             exchange.cancel(true);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -12,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>Reads go to as few nodes as can take them. A busy gateway has its code compiled and in the cache, and its reads share
  * their messages, so each costs a fraction of what it does on an idle one. Each client has its own random favourites, so many
- * clients still use all nodes. See journal/query-path.md.
+ * clients still use all nodes. See journal/gateway-cost.md.
  */
 final class Endpoints {
     private static final int PAGES_PER_WRITER = 4;
@@ -40,17 +39,22 @@ final class Endpoints {
         return usable;
     }
 
-    /** In turn, but a writer with room goes first. So a consumer at the tail wakes no indexer's gateway, and one far behind uses all. */
+    /**
+     * In turn, but a writer with room goes first: by favour, except that the one which gets and searches go to is the last. So a
+     * consumer at the tail keeps to one gateway, and one far behind uses all.
+     */
     List<Endpoint> forLog() {
         List<Endpoint> order = inTurn();
-        List<Endpoint> writers = order.stream()
-                .filter(node -> !node.reads.isIndexer() && node.pages.get() < PAGES_PER_WRITER && node.usable())
-                .toList();
-        if (!writers.isEmpty()) {
-            Endpoint first = writers.get(ThreadLocalRandom.current().nextInt(writers.size()));
-            order.remove(first);
-            order.addFirst(first);
-        }
+        List<Endpoint> writers = new ArrayList<>(favourites);
+        writers.removeIf(node -> node.reads.isIndexer() || !node.usable());
+        Collections.rotate(writers, -1);
+        writers.stream()
+                .filter(node -> node.pages.get() < PAGES_PER_WRITER)
+                .findFirst()
+                .ifPresent(first -> {
+                    order.remove(first);
+                    order.addFirst(first);
+                });
         return order;
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,7 @@ class ReadShareTest {
     private final ReadShare share = new ReadShare(0);
 
     @Test
-    void aQuickNodeTakesAboutSixHundredOfAFloodEachSecond() {
+    void aQuickNodeTakesAboutEightThousandOfAFloodEachSecond() {
         int taken = 0;
         for (long nowNs = 0; nowNs < 1000 * MILLI; nowNs += MILLI / 10) {
             if (share.fullness(nowNs) == 0) {
@@ -23,7 +25,7 @@ class ReadShareTest {
                 taken++;
             }
         }
-        assertThat(taken).isBetween(600, 610);
+        assertThat(taken).isBetween(8000, 8040);
     }
 
     @Test
@@ -41,17 +43,28 @@ class ReadShareTest {
                     client.begin(nowNs);
                     client.end();
                     lastTenthOfASecond.add(nowNs);
-                    client.hear(lastTenthOfASecond.size() > 70 ? HttpApi.BUSY : "");
-                    taken++;
+                    client.hear(lastTenthOfASecond.size() > 250 ? HttpApi.BUSY : "", nowNs);
+                    taken += nowNs < 2000 * MILLI ? 0 : 1;
                 }
             }
         }
-        assertThat(taken / 10).isBetween(650, 800);
+        assertThat(taken / 8).isBetween(2000, 2600);
+    }
+
+    @Test
+    void readsThatComeByChanceStayOnANodeThatIsNotBusy() {
+        RandomGenerator random = new SplittableRandom(1);
+        for (long nowNs = 0; nowNs < 10_000 * MILLI; nowNs += (long) (random.nextExponential() * MILLI / 4)) {
+            assertThat(share.fullness(nowNs)).isZero();
+            share.begin(nowNs);
+            share.end();
+            share.hear("", nowNs);
+        }
     }
 
     @Test
     void aNodeThatDoesNotAnswerIsFullUntilItDoes() {
-        for (int read = 0; read < 16; read++) {
+        for (int read = 0; read < 56; read++) {
             assertThat(share.fullness(10 * MILLI * read)).isZero();
             share.begin(10 * MILLI * read);
         }

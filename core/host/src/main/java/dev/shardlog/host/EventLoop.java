@@ -9,6 +9,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -108,6 +109,11 @@ public final class EventLoop implements Loop, AutoCloseable {
     @Override
     public long caughtUpNs() {
         return caughtUpNs;
+    }
+
+    @Override
+    public long workedNs() {
+        return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     }
 
     /** A turn accepts only some of the queued connections, so only one that accepts none shows that the queues are empty. */

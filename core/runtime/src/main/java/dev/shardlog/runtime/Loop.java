@@ -42,6 +42,11 @@ public interface Loop extends Executor {
         return nowNs();
     }
 
+    /** The processor time that this loop has used, or 0 if that is not known. Read it only on the loop. */
+    default long workedNs() {
+        return 0;
+    }
+
     Timings timings();
 
     RandomGenerator random();

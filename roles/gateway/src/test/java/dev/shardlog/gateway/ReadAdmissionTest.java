@@ -58,18 +58,19 @@ class ReadAdmissionTest {
             served = false;
         }
         long busyNs = served ? READ_NS : REFUSAL_NS;
+        node.cpu().occupy(busyNs);
         results.add(new Result(read.token(), served, (world.nowNs() + busyNs - read.sentNs()) / 1e6));
         world.after(Duration.ofNanos(busyNs), () -> take(ready));
     }
 
     @Test
     void aGatewayCallsItselfBusyLongBeforeItRefusesReads() {
-        send("shop", 600);
+        send("shop", 1200);
         node.execute(this::turn);
         world.runFor(Duration.ofSeconds(1));
         assertThat(admission.isBusy()).isFalse();
 
-        send("shop", 300);
+        send("shop", 400);
         world.runFor(Duration.ofSeconds(1));
         assertThat(admission.isBusy()).isTrue();
         assertThat(results).allMatch(Result::served);

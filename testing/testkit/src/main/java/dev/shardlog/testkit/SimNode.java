@@ -121,6 +121,11 @@ public final class SimNode implements Loop {
     }
 
     @Override
+    public long workedNs() {
+        return cpu.busyNs();
+    }
+
+    @Override
     public Timings timings() {
         return world.timings();
     }

@@ -27,18 +27,21 @@ public final class ReadAdmission {
     /** With less than this for a tick, it is not reads that hold the loop up, and refusing them would not help. */
     private static final long BUSY_BYTES = 1 << 20;
 
-    /** With more reads a second than this, clients are told to spread theirs. */
-    private static final double BUSY_READS_PER_S = 700;
+    /**
+     * While the loop works for more of its time than this, clients are told to spread their reads. A read costs a busy gateway a
+     * third of what it costs a quiet one, so they should not do that sooner. Waits for a core do not count, since spreading adds to them.
+     */
+    private static final double BUSY_SHARE = 0.7;
 
     private final Loop loop;
 
     /** By token: the cost of its recent replies. Each tick halves it. */
     private final Map<String, Long> costs = new HashMap<>();
 
-    /** The reads of this tick, and the mean of recent ones. */
-    private int reads;
+    /** The share of recent ticks for which the loop has worked. */
+    private double usualShare;
 
-    private double usualReads;
+    private long workedNs;
 
     private Duration period = TICK;
     private long tickedNs;
@@ -73,17 +76,17 @@ public final class ReadAdmission {
     }
 
     public void served(String token, int replyBytes) {
-        reads++;
         costs.merge(token, REQUEST_BYTES + replyBytes, Long::sum);
     }
 
     public boolean isBusy() {
-        return usualReads > BUSY_READS_PER_S * TICK.toMillis() / 1000;
+        return usualShare > BUSY_SHARE;
     }
 
     private void tick() {
-        usualReads += ((double) reads * TICK.toNanos() / period.toNanos() - usualReads) / 4;
-        reads = 0;
+        long beforeNs = workedNs;
+        workedNs = loop.workedNs();
+        usualShare += (Math.min(1, (double) (workedNs - beforeNs) / (loop.nowNs() - tickedNs)) - usualShare) / 4;
         long all = costs.values().stream().mapToLong(Long::longValue).sum();
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
         tickedNs = loop.nowNs();

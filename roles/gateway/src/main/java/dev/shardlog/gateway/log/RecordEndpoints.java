@@ -42,6 +42,9 @@ public final class RecordEndpoints {
     /** Pages shrink as readers multiply, so that many of them cost round trips and not memory. */
     private static final int SHARED_BYTES = 32 << 20;
 
+    /** Packing only copies a page, which is about so many times cheaper than parsing it. */
+    private static final int COPIES_PER_PARSE = 16;
+
     /** An {@link ApiError} with the position at which the log goes on. */
     record InGap(ApiError.Detail error, int status, long next) {}
 
@@ -85,10 +88,12 @@ public final class RecordEndpoints {
                                         + " MiB that the node has for them");
                     }
                     return requireOpen(call, found, limit)
-                            .thenCompose(open -> call.offload()
-                                    .run(() -> packed
-                                            ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit))
-                                            : render(found.decode(limit))))
+                            .thenCompose(open -> packed
+                                    ? call.offload()
+                                            .run(
+                                                    found.bytes() / COPIES_PER_PARSE,
+                                                    () -> Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit)))
+                                    : call.offload().run(() -> render(found.decode(limit))))
                             .whenComplete((reply, error) -> room.release());
                 })
                 .exceptionally(error -> pointPastGap(metadata, shard.number(), from, Failure.of(error)))

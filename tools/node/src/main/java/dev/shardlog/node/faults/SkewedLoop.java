@@ -30,6 +30,11 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     }
 
     @Override
+    public long workedNs() {
+        return real.workedNs();
+    }
+
+    @Override
     public Timings timings() {
         return real.timings();
     }
