@@ -11,6 +11,7 @@ import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardlogClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardlogClient.class);
+    private static final Duration SPARES_PERIOD = Duration.ofSeconds(2);
 
     private final HttpApi http;
     private final EventLoop loop;
@@ -42,6 +44,9 @@ public final class ShardlogClient implements AutoCloseable {
         this.router = new Router(loop, network, routes);
         loop.execute(() -> RouteWatcher.start(
                 loop, network, router, () -> http.routes().whenCompleteAsync((found, error) -> {}, loop)));
+        http.fallBackOn(routes.urls());
+        loop.execute(() ->
+                loop.every(SPARES_PERIOD, () -> http.fallBackOn(router.routes().urls())));
     }
 
     /** For plain {@code http} URLs, or for certificates that the JDK trusts. */

@@ -73,8 +73,9 @@ final class Endpoints {
     /** A call has had to leave this node, so it becomes the last choice. */
     synchronized void demote(Endpoint endpoint) {
         List<Endpoint> order = new ArrayList<>(favourites);
-        order.remove(endpoint);
-        order.add(endpoint);
-        favourites = order;
+        if (order.remove(endpoint)) {
+            order.add(endpoint);
+            favourites = order;
+        }
     }
 }

@@ -64,10 +64,12 @@ final class Failover {
     }
 
     private final Endpoints endpoints;
+    private final Spares spares;
     private final ReadPace pace = new ReadPace();
 
-    Failover(Endpoints endpoints) {
+    Failover(Endpoints endpoints, Spares spares) {
         this.endpoints = endpoints;
+        this.spares = spares;
     }
 
     CompletableFuture<byte[]> send(Call call) {
@@ -105,8 +107,8 @@ final class Failover {
     }
 
     private CompletableFuture<byte[]> spread(Call call) {
-        List<Endpoint> order =
-                call.hedged() ? endpoints.forRead() : call.readsLog() ? endpoints.forLog() : endpoints.inTurn();
+        List<Endpoint> order = spares.after(
+                call.hedged() ? endpoints.forRead() : call.readsLog() ? endpoints.forLog() : endpoints.inTurn());
         long startNs = System.nanoTime();
         AtomicBoolean ended = new AtomicBoolean();
         CompletableFuture<byte[]> answer =

@@ -45,6 +45,7 @@ public final class HttpApi implements AutoCloseable {
     public static final String INDEXER = "indexer";
 
     private final HttpConnections http;
+    private final Spares spares;
     private final Failover failover;
 
     /** Takes the base URLs of any of the writers and indexers. */
@@ -65,12 +66,21 @@ public final class HttpApi implements AutoCloseable {
         }
         this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
         try {
-            this.failover = new Failover(new Endpoints(
-                    urls.stream().map(url -> new Endpoint(http, url, token)).toList()));
+            this.spares = new Spares(urls, url -> new Endpoint(http, url, token));
+            this.failover = new Failover(
+                    new Endpoints(urls.stream()
+                            .map(url -> new Endpoint(http, url, token))
+                            .toList()),
+                    spares);
         } catch (Failure wrongUrl) {
             http.close();
             throw wrongUrl;
         }
+    }
+
+    /** Names other nodes of the cluster, in place of the last such. They are used only while those given at the start fail. */
+    public void fallBackOn(List<String> urls) {
+        spares.replace(urls);
     }
 
     /** Blocks until a call is done, and throws its {@link Failure} if it failed. */

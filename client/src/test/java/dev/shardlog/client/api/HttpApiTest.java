@@ -96,6 +96,31 @@ class HttpApiTest {
     }
 
     @Test
+    void usesTheClustersOtherNodesOnlyWhileItsOwnFail() {
+        Node own = new Node(GREEN);
+        Node other = new Node(GREEN);
+        try (HttpApi api = api(own)) {
+            api.fallBackOn(
+                    List.of("", "https://127.0.0.1:" + own.server.port(), "http://127.0.0.1:" + other.server.port()));
+            for (int i = 0; i < 20; i++) {
+                api.health().join();
+            }
+            assertThat(other.requests).hasValue(0);
+
+            own.answer = null;
+            for (int i = 0; i < 20; i++) {
+                assertThat(api.health().join().status()).isEqualTo(Health.Color.GREEN);
+            }
+            assertThat(own.requests).hasValue(21);
+
+            own.answer = GREEN;
+            while (own.requests.get() == 21) {
+                api.health().join();
+            }
+        }
+    }
+
+    @Test
     void leavesAHungNodeAndReturnsWhenItAnswersAgain() {
         Node hung = new Node(null);
         try (HttpApi api = api(hung, new Node(GREEN))) {

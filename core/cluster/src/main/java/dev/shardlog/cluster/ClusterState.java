@@ -309,6 +309,8 @@ public record ClusterState(
                 version,
                 writers.stream().map(Member::address).toList(),
                 shards.stream().mapToInt(shard -> names.indexOf(shard.owner())).toArray(),
-                shards.stream().mapToInt(shard -> shard.chain().epoch()).toArray());
+                shards.stream().mapToInt(shard -> shard.chain().epoch()).toArray(),
+                0,
+                writers.stream().map(Member::http).toList());
     }
 }

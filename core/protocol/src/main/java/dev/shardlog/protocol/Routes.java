@@ -13,10 +13,12 @@ import java.util.List;
  * @param owners for each shard, its place in {@code writers}, or -1
  * @param epochs for each shard, a number that rises whenever it is taken over
  * @param nowMicros the cluster's time when it was sent, by which a client dates its producers; 0 if it is not known
+ * @param urls where the writers serve HTTP
  */
-public record Routes(long version, List<Address> writers, int[] owners, int[] epochs, long nowMicros) {
+public record Routes(
+        long version, List<Address> writers, int[] owners, int[] epochs, long nowMicros, List<String> urls) {
     public Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
-        this(version, writers, owners, epochs, 0);
+        this(version, writers, owners, epochs, 0, List.of());
     }
 
     /** Asks a writer for its routes. */
@@ -29,7 +31,7 @@ public record Routes(long version, List<Address> writers, int[] owners, int[] ep
     }
 
     public Routes at(long micros) {
-        return new Routes(version, writers, owners, epochs, micros);
+        return new Routes(version, writers, owners, epochs, micros, urls);
     }
 
     public int shards() {

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,12 @@ final class Probes {
         this.observedNs = clockNs.getAsLong();
     }
 
-    /** A rollout stops the next node once this one is ready, so a role with copies must have all of them by then. */
-    void observe(ClusterState state, String name, long incarnation, Condition condition) {
+    /**
+     * A rollout stops the next node once this one is ready, so a role with copies must have all of them by then.
+     *
+     * @param current whether the node hears the metadata, without which its state may be outdated
+     */
+    void observe(ClusterState state, boolean current, String name, long incarnation, Condition condition) {
         Member self = state.members().get(name);
         boolean joined = self != null && self.up() && self.incarnation() == incarnation;
         boolean whole = switch (role) {
@@ -45,8 +50,18 @@ final class Probes {
             case COORDINATOR -> true;
         };
         hasServed |= joined && whole;
-        obstacle = !joined ? "joining" : whole ? "" : "waiting; see the cluster's health";
+        String waiting = whole ? "" : "waiting; see the cluster's health";
+        obstacle = !joined ? "joining" : !current && missesMostServers(state, condition) ? "cut off" : waiting;
         observedNs = clockNs.getAsLong();
+    }
+
+    /** That tells a writer that is cut off from one whose metadata is down, which goes on. */
+    private static boolean missesMostServers(ClusterState state, Condition condition) {
+        List<String> servers = state.members().values().stream()
+                .filter(member -> member.up() && !member.backend().isEmpty())
+                .map(Member::name)
+                .toList();
+        return 2 * servers.stream().filter(condition.reach().missed()::contains).count() > servers.size();
     }
 
     void stop() {

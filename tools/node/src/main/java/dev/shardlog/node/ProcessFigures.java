@@ -41,7 +41,9 @@ final class ProcessFigures {
             plainBytes = credentials.zone().plainBytes();
             queryBytes = credentials.zone().queryBytes();
             report(condition);
-            node.probes().observe(metadata.state(), presence.name(), presence.incarnation(), condition);
+            node.probes()
+                    .observe(
+                            metadata.state(), metadata.reachable(), presence.name(), presence.incarnation(), condition);
         });
     }
 

@@ -11,12 +11,15 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Reach;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ProbesTest {
@@ -43,30 +46,51 @@ class ProbesTest {
     void aRoleWithCopiesIsReadyOnlyWhileThisRunHasThemAll(Role role) {
         Probes probes = new Probes(role, () -> nowNs);
         assertThat(liveAndReady(probes)).containsExactly(200, 503);
-        probes.observe(joined(role), "node", 8, Condition.READY);
+        probes.observe(joined(role), true, "node", 8, Condition.READY);
         assertThat(liveAndReady(probes)).as("the cluster lists its last run").containsExactly(200, 503);
-        probes.observe(joined(role), "node", 7, Condition.READY);
+        probes.observe(joined(role), true, "node", 7, Condition.READY);
         assertThat(liveAndReady(probes)).containsExactly(200, 200);
-        probes.observe(joined(role), "node", 7, BEHIND);
+        probes.observe(joined(role), true, "node", 7, BEHIND);
         assertThat(liveAndReady(probes)).containsExactly(200, 503);
     }
 
     @Test
     void aWriterIsNotReadyBeforeItHasOpenedAShard() {
         Probes probes = new Probes(Role.WRITER, () -> nowNs);
-        probes.observe(joined(Role.WRITER), "node", 7, Condition.READY);
+        probes.observe(joined(Role.WRITER), true, "node", 7, Condition.READY);
         assertThat(liveAndReady(probes)).containsExactly(200, 503);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3, 503", "false, 2, 503", "false, 1, 200", "false, 0, 200", "true, 3, 200"})
+    void aWriterIsNotReadyWhileItReachesNeitherTheMetadataNorMostServers(
+            boolean hearsMetadata, int missed, int status) {
+        List<String> brokers = List.of("a", "b", "c");
+        NavigableMap<String, Role> roles = new TreeMap<>(Map.of("node", Role.WRITER));
+        brokers.forEach(broker -> roles.put(broker, Role.BROKER));
+        ClusterState state = ClusterState.UNCREATED.apply(
+                new Command.Create(new Settings("c", 0, 0, 1000, roles), List.of(), "brokers"));
+        for (String name : roles.keySet()) {
+            String backend = brokers.contains(name) ? "brokers" : "";
+            state = state.apply(new MemberCommand.Join(
+                    new Member(name, roles.get(name), "", backend, new Address(name, 1), "", 7, Liveness.UP), 0));
+        }
+        Reach reach = new Reach(Map.of(), brokers.subList(0, missed), List.of(), false);
+        Probes probes = new Probes(Role.WRITER, () -> nowNs);
+        probes.observe(
+                state, hearsMetadata, "node", 7, new Condition("", Map.of(), List.of(), List.of(), List.of(), reach));
+        assertThat(liveAndReady(probes)).containsExactly(200, status);
     }
 
     @Test
     void aStuckLoopFailsBothAndAStopOnlyReadiness() {
         Probes probes = new Probes(Role.COORDINATOR, () -> nowNs);
-        probes.observe(joined(Role.COORDINATOR), "node", 7, BEHIND);
+        probes.observe(joined(Role.COORDINATOR), true, "node", 7, BEHIND);
         assertThat(liveAndReady(probes)).containsExactly(200, 200);
         nowNs += Duration.ofMinutes(1).toNanos();
         assertThat(liveAndReady(probes)).containsExactly(503, 503);
         probes.stop();
-        probes.observe(joined(Role.COORDINATOR), "node", 7, Condition.READY);
+        probes.observe(joined(Role.COORDINATOR), true, "node", 7, Condition.READY);
         assertThat(liveAndReady(probes)).containsExactly(200, 503);
     }
 
