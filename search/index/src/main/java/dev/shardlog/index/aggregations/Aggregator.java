@@ -10,6 +10,7 @@ import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.queries.Translator;
+import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
@@ -33,7 +34,10 @@ import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.MatchAll;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class Aggregator {
     private static final int STEPS_TO_OPEN_A_SEGMENT = 50;
     private static final int PARTIAL_BYTES = 128;
+    private static final int SMALL_ANSWER_BYTES = 256 << 10;
 
     final List<SearchedSegment> segments;
     final SegmentWorkers workers;
@@ -59,6 +64,9 @@ public final class Aggregator {
     private final NestedAggregator nested;
     /** That of the nested objects that it aggregates; empty for documents. */
     private final String path;
+
+    /** How many aggregations with many buckets lie around the one in hand, at most. */
+    int enclosing;
 
     /** @param root the matches of the search's query */
     public Aggregator(
@@ -101,15 +109,71 @@ public final class Aggregator {
     }
 
     private List<Partial> all(List<Aggregation> aggregations, Matches docs) throws IOException {
-        List<Partial> results = new ArrayList<>();
-        for (Aggregation aggregation : aggregations) {
+        Partial[] results = new Partial[aggregations.size()];
+        List<Integer> places = new ArrayList<>(0);
+        List<Bucketing> together = new ArrayList<>(0);
+        for (int place = 0; place < results.length; place++) {
+            Aggregation aggregation = aggregations.get(place);
             long heldBefore = budget.heldBytes();
             budget.spend((long) STEPS_TO_OPEN_A_SEGMENT * segments.size());
             budget.keep(PARTIAL_BYTES);
-            results.add(one(aggregation.shape(), aggregation.children(), docs));
+            Bucketing keyword = aggregation.shape() instanceof TermsAggregation terms
+                            && terms.column().hasTerms()
+                    ? TermsAggregator.sourceOf(this, terms)
+                    : null;
+            if (keyword == null || KeywordFacets.isRestless(keyword)) {
+                results[place] = one(aggregation.shape(), aggregation.children(), docs);
+                budget.hold(heldBefore - budget.heldBytes());
+            } else {
+                places.add(place);
+                together.add(keyword);
+            }
+        }
+
+        for (int from = 0; from < together.size(); from += KeywordFacets.MOST) {
+            long heldBefore = budget.heldBytes();
+            List<Bucketing> some = together.subList(from, Math.min(together.size(), from + KeywordFacets.MOST));
+            Counts[] counts = new KeywordFacets(some, false).count(docs);
+            long heldWithCounts = budget.heldBytes();
+            for (int facet = 0; facet < counts.length; facet++) {
+                int place = places.get(from + facet);
+                Aggregation aggregation = aggregations.get(place);
+                results[place] = TermsAggregator.choose(
+                        some.get(facet),
+                        counts[facet],
+                        (TermsAggregation) aggregation.shape(),
+                        aggregation.children(),
+                        docs);
+                budget.hold(heldWithCounts - budget.heldBytes());
+            }
             budget.hold(heldBefore - budget.heldBytes());
         }
-        return results;
+        return Arrays.asList(results);
+    }
+
+    /** Terms that many of these documents may have: the query's if they are most of its matches, or the index's own. */
+    List<Term> termsLike(Matches docs) {
+        long all = 0;
+        for (SearchedSegment segment : segments) {
+            all += segment.leaf().liveCount();
+        }
+        if (!path.isEmpty() || 2 * docs.count() <= root.count()) {
+            return List.of();
+        }
+        return 4 * docs.count() > 3 * all ? List.of(new Term(Schema.INDEX, scope.index())) : translator.firstTerms();
+    }
+
+    /** Whether a {@code terms} may return other than its usual number of buckets. Many such, or their recount, could pass a limit. */
+    boolean mayChooseCandidates() {
+        return enclosing == 0 && budget.answerBytes() < SMALL_ANSWER_BYTES;
+    }
+
+    List<SearchedSegment> segmentsAtPath() {
+        return path.isEmpty()
+                ? segments
+                : segments.stream()
+                        .flatMap(whole -> Stream.ofNullable(whole.at(scope.index(), path)))
+                        .toList();
     }
 
     private Partial one(Aggregation.Shape shape, List<Aggregation> children, Matches docs) throws IOException {
@@ -131,7 +195,9 @@ public final class Aggregator {
 
     /** One for these objects at another path. */
     Aggregator at(String other, Matches all) {
-        return new Aggregator(segments, workers, dictionaries, budget, scope, translator, all, other);
+        Aggregator across = new Aggregator(segments, workers, dictionaries, budget, scope, translator, all, other);
+        across.enclosing = 1;
+        return across;
     }
 
     private Buckets global(List<Aggregation> children) throws IOException {

@@ -3,6 +3,7 @@ package dev.shardlog.index.aggregations;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
+import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Buckets;
@@ -19,16 +20,24 @@ import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Puts documents into buckets by the values of a column. */
+/**
+ * Puts documents into buckets by the values of a column.
+ *
+ * @param classing agrees with the grouping
+ */
 record Bucketing(
         Aggregator aggregator,
         SearchColumn column,
         @Nullable Key missing,
-        Grouping grouping) {
+        Grouping grouping,
+        Classing classing) {
     static final int BUCKET_BYTES = 128;
 
-    /** Fewer documents are counted sooner than a {@link Shortcut} is found. */
-    private static final int FEW = 512;
+    /** Opening a segment's column costs about as much as counting this many documents by it. */
+    static final int COST_OF_OPENING = 128;
+
+    /** Fewer of a segment's documents are looked up sooner than those are found that have the field. */
+    private static final int FEW = 64;
 
     private record HavingKey(String field, boolean hasTerms) {}
 
@@ -48,54 +57,57 @@ record Bucketing(
         return new Chosen(number, new Bucket(grouping.keyOf(number), count, List.of()));
     }
 
-    Counts count(Matches docs) throws IOException {
-
-        List<Counts> shares = aggregator.workers.run(
-                docs.parts(),
-                grouping.isShared() ? docs.count() : 0,
-                () -> new Counts(grouping, docs.count(), aggregator.budget),
-                (part, counts) -> count(part, counts, docs.count() >= FEW));
-
-        shares.forEach(Counts::finish);
-        shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
-        return shares.getFirst();
+    Counts newCounts(long documents) {
+        return new Counts(grouping, documents, aggregator.budget);
     }
 
-    private void count(Matches.Part part, Counts counts, boolean many) throws IOException {
+    Counts count(Matches docs) throws IOException {
+        if (column.hasTerms()) {
+            return new KeywordFacets(List.of(this), KeywordFacets.isRestless(this)).count(docs)[0];
+        }
+        NumberCodes.Recipe recipe = new NumberCodes.Recipe(
+                aggregator.scope.index(),
+                new SearchColumn(column.path(), column.type(), column.floatIn(), column.mixedIn()),
+                missing,
+                classing);
+        List<NumberCounter> shares = aggregator.workers.run(
+                docs.parts(),
+                grouping.isShared() ? docs.count() : 0,
+                () -> new NumberCounter(this, recipe, docs.count()),
+                (part, share) -> share.count(part));
+        Counts all = shares.getFirst().finish();
+        for (NumberCounter other : shares.subList(1, shares.size())) {
+            all.absorb(other.finish());
+        }
+        return all;
+    }
+
+    void countByValues(Matches.Part part, Counts counts) throws IOException {
         FieldReader values = aggregator.open(part, column, missing);
-        Shortcut shortcut = many && values.isDirect() ? grouping.shortcut(part.segment(), values.column()) : null;
-        Grouping.Grouper grouper = grouping.open(part.segment(), values);
-        if (shortcut == null) {
-            read(part, values, many, batch -> counts.add(grouper.group(batch)));
-            return;
-        }
-        for (Matches.Run run : part.runs()) {
-            run.list(Window.ofThread(), (docs, count) -> {
-                aggregator.budget.spend(2L * count);
-                counts.add(docs, count, shortcut, (unknown, size) -> {
-                    values.read(unknown, size, batch -> {
-                        Entries grouped = grouper.group(batch);
-                        counts.add(grouped);
-                        shortcut.learn(grouped);
-                    });
-                    shortcut.learnt(unknown, size);
-                });
-            });
-        }
+        Grouping.Grouper grouper = grouping.open(part.segment(), values::column);
+        read(part, values, batch -> counts.add(grouper.group(batch)));
+    }
+
+    /** The same for some rising documents, whose work has been counted. */
+    void countByValues(SearchedSegment segment, int[] docs, int count, Counts counts) throws IOException {
+        FieldReader values = FieldReader.of(segment, aggregator.scope.index(), column, missing);
+        Grouping.Grouper grouper = grouping.open(segment, values::column);
+        values.read(docs, count, batch -> counts.add(grouper.group(batch)));
     }
 
     /** Where few documents have the field, as with an attribute of one kind of product, the others are not looked up. */
-    private void read(Matches.Part part, FieldReader values, boolean many, IOConsumer<Entries> batches)
-            throws IOException {
+    private void read(Matches.Part part, FieldReader values, IOConsumer<Entries> batches) throws IOException {
         Column own = values.column().column();
-        FixedBitSet having =
-                many && values.isDirect() && own.isSparse() && own.changed().count() == 0
-                        ? part.segment()
-                                .cached(
-                                        new HavingKey(own.built().field(), own.hasTerms()),
-                                        own::builtHaving,
-                                        FixedBitSet::ramBytesUsed)
-                        : null;
+        FixedBitSet having = part.count() >= FEW
+                        && values.isDirect()
+                        && own.isSparse()
+                        && own.changed().count() == 0
+                ? part.segment()
+                        .cached(
+                                new HavingKey(own.built().field(), own.hasTerms()),
+                                own::builtHaving,
+                                FixedBitSet::ramBytesUsed)
+                : null;
         Window window = Window.ofThread();
         for (Matches.Run run : part.runs()) {
             if (having == null) {
@@ -110,6 +122,7 @@ record Bucketing(
     List<Bucket> descend(List<Chosen> chosen, List<Aggregation> children, Matches docs) throws IOException {
         List<Matches> within = children.isEmpty() ? null : divide(chosen, docs);
         List<Bucket> done = new ArrayList<>();
+        aggregator.enclosing++;
         for (Chosen bucket : chosen) {
             done.add(aggregator.finish(
                     bucket.counted().key(),
@@ -117,6 +130,7 @@ record Bucketing(
                     children,
                     within == null ? docs : within.get(done.size())));
         }
+        aggregator.enclosing--;
         return done;
     }
 
@@ -134,7 +148,7 @@ record Bucketing(
         }
         for (Matches.Part part : docs.parts()) {
             FieldReader values = aggregator.open(part, column, missing);
-            Grouping.Grouper grouper = grouping.open(part.segment(), values);
+            Grouping.Grouper grouper = grouping.open(part.segment(), values::column);
             for (Matches.Run run : part.runs()) {
                 long heldBefore = aggregator.budget.heldBytes();
                 aggregator.read(values, run, window, batch -> {

@@ -1,31 +1,46 @@
 package dev.shardlog.index.aggregations;
 
-import static dev.shardlog.index.aggregations.Shortcut.FIRST;
-import static dev.shardlog.index.aggregations.Shortcut.NONE;
-import static dev.shardlog.index.aggregations.Shortcut.UNKNOWN;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.matching.Budget;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
-import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.LongHeap;
 
 /**
- * The documents in each bucket of a {@link Grouping}, by the codes of a {@link Shortcut}. The lowest byte of each count is in an
- * array, which so stays in the processor's cache even for 200,000 brands. The rest is in a map, and so is all of it where a few
- * documents would pay for a large array.
+ * The documents in each bucket of a {@link Grouping}, by <b>codes</b>. It takes one of three forms:
+ *
+ * <pre>
+ * few buckets              an int for each
+ * many buckets             the lowest byte of each count in an array, which so stays in the processor's cache even for
+ *                          200,000 brands, and the rest in a map
+ * far fewer documents      the map alone
+ * </pre>
  */
 final class Counts {
+    /** The code of a document that is counted in another way. */
+    static final int UNKNOWN = 0;
+
+    /** The first of the codes for no bucket. There are several, so that counting them need not take turns. */
+    static final int NONE = 1;
+
+    static final int NONES = 16;
+
+    /** The code of bucket 0. The others follow. */
+    static final int FIRST = NONE + NONES;
+
+    /** Of a code that can be {@linkplain #packed packed}. */
+    static final int MOST_PACKED_BITS = Integer.SIZE - Byte.SIZE;
+
     private static final int BUCKETS_PER_DOCUMENT = 128;
     private static final int MAPPED_BYTES = 32;
-    private static final int BATCH = 512;
-    private static final int MOST_TALLIED = 4096;
+    private static final int MAPPED_AT_ONCE = 32;
+    private static final int MOST_WHOLE = 8192;
+    private static final int WHOLE_PER_DOCUMENT = 4;
     private static final int CARRY = 1 << Byte.SIZE;
+    private static final int LOW = CARRY - 1;
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -34,164 +49,168 @@ final class Counts {
         int visit(int bucket, int count);
     }
 
+    private enum Form {
+        WHOLE,
+        LOW_BYTES,
+        MAPPED
+    }
+
     private final Grouping grouping;
     private final Budget budget;
-    private final boolean sparse;
-    private final IntIntHashMap mapped = new IntIntHashMap();
+    private final Form form;
+    private final IntIntHashMap mapped;
     private byte[] low = new byte[0];
-    /** Whole counts of few buckets, which need no check for a carry. */
-    private int[] tally = new int[0];
+    private int[] whole = new int[0];
+    private long heldBytes;
 
-    private int[] codes = new int[0];
-    private int[] unknown = new int[0];
-
-    /** With the documents that a shortcut has found in no bucket. */
+    /** With the codes of no bucket. */
     private long sum;
 
     Counts(Grouping grouping, long documents, Budget budget) {
         this.grouping = grouping;
         this.budget = budget;
-        this.sparse = grouping.size() > BUCKETS_PER_DOCUMENT * documents;
+        int size = grouping.size();
+        this.form = size > BUCKETS_PER_DOCUMENT * documents
+                ? Form.MAPPED
+                : size <= Math.min(MOST_WHOLE, WHOLE_PER_DOCUMENT * documents) ? Form.WHOLE : Form.LOW_BYTES;
+        this.mapped = new IntIntHashMap(form == Form.MAPPED ? (int) Math.min(documents, MOST_WHOLE) : 0);
     }
 
     void add(Entries grouped) {
-        long[] buckets = grouped.values;
-        byte[] counts = withRoom();
-        for (int i = 0, size = grouped.size; i < size; i++) {
-            addOne(counts, FIRST + (int) buckets[i]);
-        }
-        sum += grouped.size;
+        add(grouped.values, grouped.size, 0, -1, FIRST, 1);
     }
 
-    /** Counts the documents that a shortcut knows, and hands on the others. Nothing may be read until {@link #finish}. */
-    void add(int[] docs, int count, Shortcut shortcut, Matches.Listed others) throws IOException {
-        unknown = ArrayUtil.growNoCopy(unknown, 2 * BATCH);
-        int left = 0;
-        for (int from = 0; from < count; from += BATCH) {
-            int size = Math.min(BATCH, count - from);
-            switch (shortcut) {
-                case Shortcut.Single single -> {
-                    codes = ArrayUtil.growNoCopy(codes, BATCH);
-                    single.codesOf(docs, from, size, codes);
-                    left = !sparse && grouping.size() <= MOST_TALLIED
-                            ? tallyCodes(docs, from, size, left)
-                            : addCodes(docs, from, size, left);
-                }
-                case SeveralTermsShortcut several -> {
-                    left = several.read(docs, from, size, unknown, left);
-                    several.count(tallyWithRoom());
-                }
-            }
-            if (left >= (from + size < count ? BATCH : 1)) {
-                others.accept(unknown, left);
-                left = 0;
-            }
-        }
+    /** Adds the code in one slot of some words, once or minus once. No count may fall below 0. */
+    void addCodes(long[] words, int size, int shift, int mask, int times) {
+        add(words, size, shift, mask, 0, times);
     }
 
-    /** Returns how many documents are unknown, with those that were before. */
-    private int tallyCodes(int[] docs, int from, int size, int before) {
-        int[] counts = tallyWithRoom();
-        int[] batch = codes;
+    private void add(long[] words, int size, int shift, int mask, int first, int times) {
+        makeRoom();
+        sum += (long) times * size;
+        if (form == Form.WHOLE) {
+            int[] counts = whole;
+            for (int i = 0; i < size; i++) {
+                counts[first + ((int) (words[i] >>> shift) & mask)] += times;
+            }
+            return;
+        }
         for (int i = 0; i < size; i++) {
-            counts[batch[i]]++;
-        }
-        int left = before;
-        for (int i = 0, end = before + counts[UNKNOWN]; left < end; i++) {
-            unknown[left] = docs[from + i];
-            left += batch[i] == UNKNOWN ? 1 : 0;
-        }
-        counts[UNKNOWN] = 0;
-        return left;
-    }
-
-    /** The same in bytes. */
-    private int addCodes(int[] docs, int from, int size, int before) {
-        byte[] counts = withRoom();
-        int[] batch = codes;
-        int left = before;
-        for (int i = 0; i < size; i++) {
-            i = sparse ? i : addPlain(counts, batch, i, size);
-            if (i < size && batch[i] == UNKNOWN) {
-                unknown[left++] = docs[from + i];
-            } else if (i < size) {
-                addOne(counts, batch[i]);
+            i = form == Form.MAPPED ? i : addUntilCarry(low, words, i, size, shift, mask, first, times);
+            if (i < size) {
+                addTo(first + ((int) (words[i] >>> shift) & mask), times);
             }
         }
-        sum += size - (left - before);
-        return left;
     }
 
-    /** Stops at a code that would carry, as the unknown one always would. A loop that calls nothing is compiled far better. */
-    private static int addPlain(byte[] counts, int[] codes, int from, int to) {
-        counts[UNKNOWN] = -1;
+    /** A loop that calls nothing is compiled far better. */
+    private static int addUntilCarry(
+            byte[] counts, long[] words, int from, int to, int shift, int mask, int first, int times) {
         for (int i = from; i < to; i++) {
-            int count = counts[codes[i]] + 1;
-            if (count == 0) {
+            int code = first + ((int) (words[i] >>> shift) & mask);
+            int count = (counts[code] & LOW) + times;
+            if (count >>> Byte.SIZE != 0) {
                 return i;
             }
-            counts[codes[i]] = (byte) count;
+            counts[code] = (byte) count;
         }
         return to;
     }
 
-    private int[] tallyWithRoom() {
-        int size = FIRST + grouping.size();
-        if (tally.length < size) {
-            int length = size + tally.length / 4;
-            budget.hold((long) Integer.BYTES * (length - tally.length));
-            tally = Arrays.copyOf(tally, length);
-        }
-        return tally;
+    void add(int bucket, int documents) {
+        makeRoom();
+        sum += documents;
+        addTo(FIRST + bucket, documents);
     }
 
-    /** Call it after the last document. */
-    void finish() {
-        for (int code = FIRST; code < tally.length; code++) {
-            if (tally[code] > 0) {
-                sum += tally[code];
-                addMany(code, tally[code]);
+    /** Gives up its memory, and returns its counts, each as one or more ints: a code, and then a byte of its count. */
+    int[] packed() {
+        IntArrayList all = new IntArrayList();
+        forEach((bucket, count) -> {
+            for (int left = count; left > 0; left -= LOW) {
+                all.add((FIRST + bucket) << Byte.SIZE | Math.min(LOW, left));
+            }
+            return 1;
+        });
+        hold(-heldBytes);
+        return all.toArray();
+    }
+
+    void addPacked(int[] packed) {
+        makeRoom();
+        long more = 0;
+        for (int entry : packed) {
+            more += entry & LOW;
+        }
+        sum += more;
+        if (form == Form.WHOLE) {
+            int[] counts = whole;
+            for (int entry : packed) {
+                counts[entry >>> Byte.SIZE] += entry & LOW;
+            }
+            return;
+        }
+        for (int i = 0; i < packed.length; i++) {
+            i = form == Form.MAPPED ? i : addUntilCarry(low, packed, i);
+            if (i < packed.length) {
+                addTo(packed[i] >>> Byte.SIZE, packed[i] & LOW);
             }
         }
-        tally = new int[0];
     }
 
-    private void addMany(int code, int more) {
-        int both = more + lowOf(code);
-        if (!sparse) {
-            (code < low.length ? low : withRoom())[code] = (byte) both;
+    private static int addUntilCarry(byte[] counts, int[] packed, int from) {
+        for (int i = from; i < packed.length; i++) {
+            int code = packed[i] >>> Byte.SIZE;
+            int count = (counts[code] & LOW) + (packed[i] & LOW);
+            if (count > LOW) {
+                return i;
+            }
+            counts[code] = (byte) count;
         }
-        map(code, both - lowOf(code));
+        return packed.length;
     }
 
-    private void addOne(byte[] counts, int code) {
-        if (sparse) {
-            map(code, 1);
-        } else if (++counts[code] == 0) {
-            map(code, CARRY);
+    private void addTo(int code, int more) {
+        int rest = more;
+        if (form == Form.WHOLE) {
+            whole[code] += more;
+            return;
+        }
+        if (form == Form.LOW_BYTES) {
+            int count = (low[code] & LOW) + more;
+            low[code] = (byte) count;
+            rest = count & ~LOW;
+        }
+        int before = mapped.size();
+        if (rest != 0) {
+            mapped.addTo(code, rest);
+        }
+        if (mapped.size() > before && before % MAPPED_AT_ONCE == 0) {
+            hold((long) MAPPED_BYTES * MAPPED_AT_ONCE);
         }
     }
 
-    private void map(int code, int more) {
-        if (more > 0 && mapped.addTo(code, more) == more) {
-            budget.hold(MAPPED_BYTES);
-        }
-    }
-
-    private byte[] withRoom() {
+    private void makeRoom() {
         int size = FIRST + grouping.size();
-        if (!sparse && low.length < size) {
+        if (form == Form.WHOLE && whole.length < size) {
+            int length = size + whole.length / 4;
+            hold((long) Integer.BYTES * (length - whole.length));
+            whole = Arrays.copyOf(whole, length);
+        } else if (form == Form.LOW_BYTES && low.length < size) {
             int length = Math.ceilDiv(size + low.length / 4, Long.BYTES) * Long.BYTES;
-            budget.hold(length - low.length);
+            hold(length - low.length);
             low = Arrays.copyOf(low, length);
         }
-        return low;
+    }
+
+    private void hold(long bytes) {
+        heldBytes += bytes;
+        budget.hold(bytes);
     }
 
     void absorb(Counts other) {
-        sum += other.sum();
         other.forEach((bucket, count) -> {
-            addMany(FIRST + bucket, count);
+            add(bucket, count);
             return 1;
         });
     }
@@ -201,35 +220,39 @@ final class Counts {
         IntArrayList others = new IntArrayList();
         forEach((bucket, count) -> {
             if (!wanted.test(bucket)) {
-                others.add(FIRST + bucket);
-                sum -= count;
+                others.add(bucket);
             }
             return 1;
         });
-        for (int code : others.toArray()) {
-            mapped.remove(code);
-            if (!sparse) {
-                low[code] = 0;
-            }
+        for (int bucket : others.toArray()) {
+            add(bucket, -of(bucket));
         }
     }
 
     /** Of all buckets. */
     long sum() {
-        return sum - mapped.get(NONE) - lowOf(NONE);
+        long all = sum;
+        for (int code = 0; code < FIRST; code++) {
+            all -= of(code - FIRST);
+        }
+        return all;
     }
 
     int of(int bucket) {
-        return mapped.get(FIRST + bucket) + lowOf(FIRST + bucket);
+        int code = FIRST + bucket;
+        return form != Form.WHOLE ? mapped.get(code) + lowOf(code) : code < whole.length ? whole[code] : 0;
     }
 
     private int lowOf(int code) {
-        return code < low.length ? Byte.toUnsignedInt(low[code]) : 0;
+        return code < low.length ? low[code] & LOW : 0;
     }
 
     /** Visits those that have documents. */
     void forEach(Visitor visitor) {
         int least = 1;
+        for (int code = nextWhole(FIRST, least); code < whole.length; code = nextWhole(code + 1, least)) {
+            least = Math.max(1, visitor.visit(code - FIRST, whole[code]));
+        }
         for (IntIntHashMap.IntIntCursor entry : mapped) {
             int count = entry.value + lowOf(entry.key);
             if (entry.key >= FIRST && count >= least) {
@@ -246,6 +269,16 @@ final class Counts {
         }
     }
 
+    private int nextWhole(int from, int least) {
+        int[] counts = whole;
+        for (int code = from; code < counts.length; code++) {
+            if (counts[code] >= least) {
+                return code;
+            }
+        }
+        return counts.length;
+    }
+
     /** Passes over bytes, eight at a time, that are all below a count. */
     private int nextEight(int from, int least) {
         byte[] counts = low;
@@ -257,37 +290,5 @@ final class Counts {
             }
         }
         return counts.length;
-    }
-
-    /**
-     * Visits the few that have the most documents, and those that tie with the last of them.
-     *
-     * @param byKey whether the least keys win a tie, so that it may leave out others
-     */
-    void forCommonest(int few, boolean byKey, Visitor visitor) {
-        LongHeap greatest = new LongHeap(few);
-        IntArrayList candidates = new IntArrayList();
-        forEach((bucket, count) -> {
-            greatest.insertWithOverflow(count);
-            candidates.add(bucket);
-            return greatest.size() < few ? 1 : (int) greatest.top();
-        });
-        // Among few documents, hundreds of terms may tie, and each one's key is several waits for memory.
-        LongHeap best = new LongHeap(few);
-        long[] ranks = new long[candidates.size()];
-        for (int i = 0; i < ranks.length; i++) {
-            int count = of(candidates.get(i));
-            if (count >= greatest.top()) {
-                ranks[i] = ((long) count << Integer.SIZE)
-                        + Integer.MAX_VALUE
-                        - (byKey ? grouping.prefixOf(candidates.get(i)) : 0);
-                best.insertWithOverflow(ranks[i]);
-            }
-        }
-        for (int i = 0; i < ranks.length; i++) {
-            if (ranks[i] >= best.top()) {
-                var _ = visitor.visit(candidates.get(i), (int) (ranks[i] >>> Integer.SIZE));
-            }
-        }
     }
 }

@@ -16,6 +16,10 @@ final class Edges {
         this.rounding = column.roundingIn(index);
     }
 
+    SearchColumn column() {
+        return column;
+    }
+
     /** A number as {@link #leastIn} and {@link #greatestIn} expect it. */
     long rounded(long number) {
         return column.isReal() ? Values.ordered(realOf(number)) : number;

@@ -2,11 +2,10 @@ package dev.shardlog.index.aggregations;
 
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
-import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IOSupplier;
 
 /** Says which buckets of an aggregation a value belongs to. Buckets have small numbers, from 0 up. */
 interface Grouping {
@@ -15,12 +14,8 @@ interface Grouping {
         Entries group(Entries values) throws IOException;
     }
 
-    Grouper open(SearchedSegment segment, FieldReader values) throws IOException;
-
-    /** A quicker way to count the documents of a column whose values need no converting, if it has one. */
-    default @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
-        return null;
-    }
+    /** @param column opens the keyword's, which a grouping of numbers has no need of */
+    Grouper open(SearchedSegment segment, IOSupplier<ColumnReader> column) throws IOException;
 
     /** Every bucket that has been given so far has a lower number. */
     int size();

@@ -1,6 +1,5 @@
 package dev.shardlog.index.aggregations;
 
-import dev.shardlog.documents.values.Values;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.DateHistogramAggregation;
@@ -29,19 +28,20 @@ final class HistogramAggregator {
                 (double) starts.applyAsLong(0),
                 (double) rounding.intervalMillis(),
                 aggregator.budget);
-        return new Bucketing(aggregator, dates.column(), dates.missing(), steps).everyBucket(children, docs);
+        return new Bucketing(aggregator, dates.column(), dates.missing(), steps, new Classing.Dates(rounding))
+                .everyBucket(children, docs);
     }
 
     static Buckets run(Aggregator aggregator, HistogramAggregation histogram, List<Aggregation> children, Matches docs)
             throws IOException {
-        Edges edges = new Edges(histogram.column(), aggregator.scope.index());
+        Classing classing = new Classing.Steps(histogram.interval(), histogram.offset(), histogram.scale());
         Grouping steps = new NumberGrouping(
-                        number -> Values.ordered(edges.stepOf(histogram, number)),
-                        histogram.column().isReal(),
-                        histogram.offset(),
-                        histogram.interval(),
-                        aggregator.budget)
-                .withShortcuts();
-        return new Bucketing(aggregator, histogram.column(), histogram.missing(), steps).everyBucket(children, docs);
+                classing.keys(new Edges(histogram.column(), aggregator.scope.index())),
+                histogram.column().isReal(),
+                histogram.offset(),
+                histogram.interval(),
+                aggregator.budget);
+        return new Bucketing(aggregator, histogram.column(), histogram.missing(), steps, classing)
+                .everyBucket(children, docs);
     }
 }

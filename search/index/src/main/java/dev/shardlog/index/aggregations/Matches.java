@@ -11,8 +11,8 @@ import java.util.function.LongConsumer;
 
 /** Documents that aggregations will go through, perhaps many times. One thread adds them, and then any may read. */
 public final class Matches {
-    /** Lists are the quickest to read, so bits are used only past this many documents. */
-    private static final int MOST_LISTED = 1 << 18;
+    /** How many documents {@link #listAll} gives at a time. */
+    static final int BATCH = 512;
 
     private static final int RUN_BYTES = 64;
 
@@ -21,8 +21,19 @@ public final class Matches {
         void accept(int[] docs, int count) throws IOException;
     }
 
-    /** The documents of one window: a list, or else bits. */
+    /** The documents of one window: a list, or else bits if those are smaller. */
     record Run(int base, int end, int[] docs, long[] words) {
+        boolean isDense() {
+            return words.length > 0;
+        }
+
+        /** For a document of its window. */
+        boolean contains(int doc) {
+            return isDense()
+                    ? ((words[(doc - base) / Long.SIZE] >>> doc) & 1) != 0
+                    : Arrays.binarySearch(docs, doc) >= 0;
+        }
+
         void list(Window scratch, Listed listed) throws IOException {
             if (words.length == 0) {
                 listed.accept(docs, docs.length);
@@ -41,7 +52,28 @@ public final class Matches {
         }
     }
 
-    record Part(SearchedSegment segment, List<Run> runs) {}
+    /** The documents of one segment. */
+    static final class Part {
+        private final SearchedSegment segment;
+        private final List<Run> runs = new ArrayList<>();
+        private int count;
+
+        private Part(SearchedSegment segment) {
+            this.segment = segment;
+        }
+
+        SearchedSegment segment() {
+            return segment;
+        }
+
+        List<Run> runs() {
+            return runs;
+        }
+
+        int count() {
+            return count;
+        }
+    }
 
     private final LongConsumer memory;
     private final List<Part> parts = new ArrayList<>();
@@ -52,6 +84,18 @@ public final class Matches {
         this.memory = memory;
     }
 
+    /** Gives every document of a segment. */
+    static void listAll(int maxDoc, Listed listed) throws IOException {
+        int[] docs = new int[BATCH];
+        for (int base = 0; base < maxDoc; base += BATCH) {
+            int count = Math.min(BATCH, maxDoc - base);
+            for (int i = 0; i < count; i++) {
+                docs[i] = base + i;
+            }
+            listed.accept(docs, count);
+        }
+    }
+
     /** A segment's windows come together, and in their order. */
     public void add(SearchedSegment segment, Window window) {
         int size = window.size();
@@ -59,13 +103,14 @@ public final class Matches {
             return;
         }
         count += size;
-        boolean listed = count <= MOST_LISTED || size <= 2 * window.wordCount();
+        boolean listed = size <= 2 * window.wordCount();
         memory.accept(RUN_BYTES + (listed ? 4L * size : 8L * window.wordCount()));
         if (parts.isEmpty() || parts.getLast().segment().place() != segment.place()) {
-            parts.add(new Part(segment, new ArrayList<>()));
+            parts.add(new Part(segment));
         }
+        parts.getLast().count += size;
         // The window keeps its form, since bits are quicker for what follows.
-        Window copy = window.spare().set(window);
+        Window copy = listed == window.isMarked() ? window.spare().set(window) : window;
         parts.getLast()
                 .runs()
                 .add(new Run(

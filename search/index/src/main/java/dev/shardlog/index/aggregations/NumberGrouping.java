@@ -3,22 +3,18 @@ package dev.shardlog.index.aggregations;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
-import dev.shardlog.index.columns.Scale;
-import dev.shardlog.index.columns.Sketch;
-import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IOSupplier;
 
 /** A bucket for each stretch of numbers that share a key: the steps of a histogram, or single values. */
 final class NumberGrouping implements Grouping, Grouping.Grouper {
+    private static final int USUAL_BUCKETS = 90;
     private static final int SLOTS = 256;
     private static final int BUCKET_BYTES = 64;
 
@@ -27,8 +23,8 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     private final double offset;
     private final double perInterval;
     private final Budget budget;
-    private final LongIntHashMap buckets = new LongIntHashMap();
-    private final LongArrayList keysByBucket = new LongArrayList();
+    private final LongIntHashMap buckets = new LongIntHashMap(USUAL_BUCKETS);
+    private final LongArrayList keysByBucket = new LongArrayList(USUAL_BUCKETS);
 
     /**
      * Finding a key exactly is slow. So each slot remembers the least and the greatest number that it has seen in one bucket,
@@ -38,9 +34,6 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
 
     private final long[] greatest = new long[SLOTS];
     private final int[] bucketOf = new int[SLOTS];
-
-    /** For {@link StepShortcut}s. Null if it takes none. */
-    private @Nullable Map<Scale, char[]> byGrade;
 
     /** @param keys never falls as the number rises, and changes about once in each interval from the offset */
     NumberGrouping(LongUnaryOperator keys, boolean real, double offset, double interval, Budget budget) {
@@ -54,26 +47,8 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     }
 
     @Override
-    public Grouper open(SearchedSegment segment, FieldReader values) {
+    public Grouper open(SearchedSegment segment, IOSupplier<ColumnReader> column) {
         return this;
-    }
-
-    /** For keys that are quick to find for any number at all, and that many numbers share. */
-    NumberGrouping withShortcuts() {
-        byGrade = new HashMap<>();
-        return this;
-    }
-
-    @Override
-    public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) {
-        Sketch sketch = values.sketch();
-        if (sketch == null || byGrade == null) {
-            return null;
-        }
-        return new StepShortcut(this, sketch, byGrade.computeIfAbsent(sketch.scale(), first -> {
-            budget.hold((long) Character.BYTES * Scale.GRADES);
-            return new char[Scale.GRADES];
-        }));
     }
 
     @Override
@@ -100,12 +75,7 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
         return entries;
     }
 
-    long keyOfNumber(long number) {
-        return keys.applyAsLong(number);
-    }
-
-    /** Only for a key that some document has, since every bucket is shown. */
-    int bucketOfKey(long key) {
+    private int bucketOfKey(long key) {
         int bucket = buckets.getOrDefault(key, buckets.size());
         if (bucket == buckets.size()) {
             budget.hold(BUCKET_BYTES);
@@ -116,7 +86,7 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     }
 
     private int learn(int slot, long number) {
-        int bucket = bucketOfKey(keyOfNumber(number));
+        int bucket = bucketOfKey(keys.applyAsLong(number));
         boolean same = bucketOf[slot] == bucket;
         least[slot] = same ? Math.min(least[slot], number) : number;
         greatest[slot] = same ? Math.max(greatest[slot], number) : number;

@@ -12,8 +12,9 @@ final class RangeAggregator {
 
     static Buckets run(Aggregator aggregator, RangeAggregation ranges, List<Aggregation> children, Matches docs)
             throws IOException {
-        Grouping spans = new SpanGrouping(
+        SpanGrouping spans = new SpanGrouping(
                 ranges.spans(), new Edges(ranges.column(), aggregator.scope.index()), aggregator.budget);
-        return new Bucketing(aggregator, ranges.column(), ranges.missing(), spans).everyBucket(children, docs);
+        return new Bucketing(aggregator, ranges.column(), ranges.missing(), spans, spans.classing())
+                .everyBucket(children, docs);
     }
 }

@@ -1,17 +1,19 @@
 package dev.shardlog.index.aggregations;
 
+import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
-import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.aggregations.RangeAggregation;
 import dev.shardlog.query.model.Key;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.IOSupplier;
 
 /** A bucket for each span of a {@code range} aggregation. They may overlap. */
 record SpanGrouping(List<RangeAggregation.Span> spans, Edges edges, Budget budget) implements Grouping {
     @Override
-    public Grouper open(SearchedSegment segment, FieldReader reader) {
+    public Grouper open(SearchedSegment segment, IOSupplier<ColumnReader> column) {
         Entries found = new Entries();
         return entries -> {
             budget.spend((long) entries.size * spans.size() / 8);
@@ -24,6 +26,15 @@ record SpanGrouping(List<RangeAggregation.Span> spans, Edges edges, Budget budge
             }
             return found;
         };
+    }
+
+    Classing classing() {
+        List<Long> starts = new ArrayList<>(2 * spans.size());
+        for (RangeAggregation.Span span : spans) {
+            starts.add(edges.leastIn(span));
+            starts.add(edges.greatestIn(span) + 1);
+        }
+        return new Classing.Spans(starts);
     }
 
     /** It tests without branches, which would be mispredicted. */

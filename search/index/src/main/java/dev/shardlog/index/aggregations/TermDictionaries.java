@@ -2,7 +2,6 @@ package dev.shardlog.index.aggregations;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.postings.TermOrder;
 import dev.shardlog.query.model.Key;
@@ -12,8 +11,10 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the terms of the keywords that are aggregated, alike in all segments, so that a facet counts into one array. A
@@ -50,6 +51,18 @@ public final class TermDictionaries {
         });
     }
 
+    /** Null if it has been given up. */
+    @Nullable
+    TermDictionary find(String field, long serial) {
+        TermDictionary known = byField.get(field);
+        return known != null && known.serial() == serial ? known : null;
+    }
+
+    /** Whether so many terms of one field leave room for others. */
+    boolean mayHold(int terms) {
+        return (long) TERM_BYTES * terms <= mostBytes / 2;
+    }
+
     private record Numbering(long dictionary) {}
 
     /** The terms of one field. Common ones are met first, so their numbers are low and their counts lie together. */
@@ -61,8 +74,8 @@ public final class TermDictionaries {
         private volatile int size;
 
         /** Stands for it in the keys of a cache, without keeping it. */
-        Object numbering() {
-            return numbering;
+        long serial() {
+            return numbering.dictionary();
         }
 
         int size() {
@@ -81,13 +94,13 @@ public final class TermDictionaries {
             return prefixes[known];
         }
 
-        /** @param budget pays for a new term, so that one search cannot fill the heap */
-        int idOf(Key key, Budget budget) {
+        /** @param memory pays for a new term, so that one search cannot fill the heap */
+        int idOf(Key key, LongConsumer memory) {
             Integer known = ids.get(key);
             if (known != null) {
                 return known;
             }
-            budget.hold(TERM_BYTES + key.termBytes());
+            memory.accept(TERM_BYTES + key.termBytes());
             count(TERM_BYTES + key.termBytes());
             return add(key);
         }

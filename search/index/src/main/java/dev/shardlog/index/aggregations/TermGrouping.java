@@ -1,29 +1,33 @@
 package dev.shardlog.index.aggregations;
 
-import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.hits.FieldReader;
-import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongConsumer;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A bucket for each term of a keyword. */
+/**
+ * A bucket for each term of a keyword.
+ *
+ * @param memory is told of the bytes of new terms
+ */
 record TermGrouping(
         TermDictionaries.TermDictionary dictionary,
         @Nullable Key missing,
-        Budget budget) implements Grouping {
+        LongConsumer memory) implements Grouping {
     @Override
-    public Grouper open(SearchedSegment segment, FieldReader reader) throws IOException {
-        ColumnReader terms = reader.column();
+    public Grouper open(SearchedSegment segment, IOSupplier<ColumnReader> column) throws IOException {
+        ColumnReader terms = column.get();
         int builtTerms = terms.column().builtTerms();
         AtomicIntegerArray built = dictionary.idsIn(segment, builtTerms);
         IntIntHashMap others = new IntIntHashMap();
-        int missingId = missing == null ? -1 : dictionary.idOf(missing, budget);
+        int missingId = missing == null ? -1 : dictionary.idOf(missing, memory);
         return entries -> {
             long[] values = entries.values;
             int unknown = 0;
@@ -46,24 +50,13 @@ record TermGrouping(
         };
     }
 
-    @Override
-    public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
-        Column column = values.column();
-        if (column.changed().count() > 0) {
-            return null;
-        }
-        return column.isPlain()
-                ? new TermShortcut(segment, dictionary, column.builtTerms())
-                : SeveralTermsShortcut.of(segment, dictionary, column);
-    }
-
     private int learn(ColumnReader terms, int number, AtomicIntegerArray built, IntIntHashMap others)
             throws IOException {
         int known = number < built.length() ? built.get(number) : others.get(number);
         if (known > 0) {
             return known - 1;
         }
-        int id = dictionary.idOf(Key.of(terms.termOf(number).utf8ToString()), budget);
+        int id = dictionary.idOf(Key.of(terms.termOf(number).utf8ToString()), memory);
         if (number < built.length()) {
             built.set(number, id + 1);
         } else {

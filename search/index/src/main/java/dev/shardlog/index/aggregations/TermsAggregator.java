@@ -19,12 +19,17 @@ import java.util.function.Predicate;
 
 /** Computes a {@code terms}: the buckets that may be shown, and a bound on the rest. */
 final class TermsAggregator {
+    /** A round costs about as much as this many buckets. */
+    private static final int BUCKETS_PER_ROUND = 256;
+
+    /** If the last bucket that is shown has no more documents here, others that are left out nearly always come into doubt. */
+    private static final int FEW_DOCUMENTS = 3;
+
     private TermsAggregator() {}
 
-    static Buckets run(Aggregator aggregator, TermsAggregation terms, List<Aggregation> children, Matches docs)
-            throws IOException {
+    static Bucketing sourceOf(Aggregator aggregator, TermsAggregation terms) {
         SearchColumn column = terms.column();
-        Bucketing source = new Bucketing(
+        return new Bucketing(
                 aggregator,
                 column,
                 terms.missing(),
@@ -32,11 +37,33 @@ final class TermsAggregator {
                         ? new TermGrouping(
                                 aggregator.dictionaries.of(Schema.scoped(aggregator.scope.index(), column.path())),
                                 terms.missing(),
-                                aggregator.budget)
-                        : new NumberGrouping(number -> number, column.isReal(), 0, 1, aggregator.budget));
-        Counts counts = count(source, terms, docs);
-        Counts shown = terms.minDocuments() == 0 ? count(source, terms, aggregator.everything()) : counts;
-        int wanted = terms.candidates();
+                                aggregator.budget::hold)
+                        : new NumberGrouping(number -> number, column.isReal(), 0, 1, aggregator.budget),
+                new Classing.EachValue());
+    }
+
+    static Buckets run(Aggregator aggregator, TermsAggregation terms, List<Aggregation> children, Matches docs)
+            throws IOException {
+        Bucketing source = sourceOf(aggregator, terms);
+        return choose(source, source.count(docs), terms, children, docs);
+    }
+
+    /** @param counts of these documents */
+    static Buckets choose(
+            Bucketing source, Counts counts, TermsAggregation terms, List<Aggregation> children, Matches docs)
+            throws IOException {
+        Aggregator aggregator = source.aggregator();
+        filter(source, terms, counts);
+        Counts shown =
+                terms.minDocuments() == 0 ? filter(source, terms, source.count(aggregator.everything())) : counts;
+        Commonest commonest = !terms.keepsCommonest()
+                        || terms.candidates()
+                                >= Math.min(counts.sum(), source.grouping().size())
+                ? null
+                : new Commonest(counts, terms.candidates() + 1);
+        int wanted = commonest != null && children.isEmpty() && aggregator.mayChooseCandidates()
+                ? candidatesOf(terms, commonest, source.grouping())
+                : terms.candidates();
         Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
         // One more than is wanted tells how many documents those left out can have.
         PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
@@ -50,13 +77,13 @@ final class TermsAggregator {
             }
             return 1;
         };
-        if (!terms.keepsCommonest()
-                || wanted >= Math.min(counts.sum(), source.grouping().size())) {
+        if (commonest == null) {
             shown.forEach(offer);
         } else {
-            counts.forCommonest(
+            commonest.visit(
                     wanted + 1,
                     terms.order().stream().noneMatch(level -> level.by() == BucketOrder.By.KEY && level.descending()),
+                    source.grouping(),
                     offer);
             if (worstFirst.size() <= wanted && terms.minDocuments() == 0) {
                 worstFirst.clear();
@@ -90,8 +117,30 @@ final class TermsAggregator {
         return new Buckets(buckets, others, error);
     }
 
-    private static Counts count(Bucketing source, TermsAggregation terms, Matches docs) throws IOException {
-        Counts counts = source.count(docs);
+    /**
+     * How many buckets are likely to settle the answer, if other partitions are like these. Those whose counts are far below the
+     * last that is shown are of no use, and a recount mends a wrong guess. Where all counts are tiny, only all buckets will do.
+     */
+    private static int candidatesOf(TermsAggregation terms, Commonest commonest, Grouping grouping) {
+        if (!terms.canAskForMore() || !terms.sought().isEmpty() || terms.minDocuments() == 0) {
+            return terms.candidates();
+        }
+        int last = commonest.countAt(terms.size() - 1);
+        if (last <= FEW_DOCUMENTS
+                && commonest.countAt(commonest.size() - 1) == 1
+                && commonest.size() <= BUCKETS_PER_ROUND
+                && commonest.termBytes(grouping) <= (long) BUCKETS_PER_ROUND * Bucketing.BUCKET_BYTES) {
+            return Math.max(terms.candidates(), commonest.size());
+        }
+        double useless = last * 2.0 / 3 - 3 * Math.sqrt(last);
+        int wanted = terms.size();
+        while (wanted < terms.candidates() && commonest.countAt(wanted) >= useless) {
+            wanted++;
+        }
+        return wanted;
+    }
+
+    private static Counts filter(Bucketing source, TermsAggregation terms, Counts counts) {
         if (terms.filter() != null) {
             Predicate<Key> wanted = source.aggregator().termFilters.of(terms.filter(), source.aggregator().budget);
             counts.retain(bucket -> wanted.test(source.grouping().keyOf(bucket)));

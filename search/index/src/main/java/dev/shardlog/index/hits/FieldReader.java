@@ -15,6 +15,7 @@ import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
@@ -75,7 +76,8 @@ public final class FieldReader {
             String repeats = BooleanRepeats.columnOf(field);
             return new FieldReader(
                     terms,
-                    number -> truths[(int) number],
+                    // Whoever reads the newest values may meet a term that has come since.
+                    number -> number >= 0 && number < truths.length ? truths[(int) number] : 0,
                     segment.mayHave(repeats) ? segment.column(repeats, false) : null,
                     otherwise);
         }
@@ -92,6 +94,15 @@ public final class FieldReader {
                 : new FieldReader(segment.column(realsField, false), null, null, otherwise);
         mixed.exactPath = column.path();
         return mixed;
+    }
+
+    /** Those whose columns {@link #of} may read. */
+    public static List<String> fieldsOf(String index, SearchColumn column) {
+        String field = Schema.scoped(index, column.path());
+        if (column.type() == FieldType.BOOLEAN) {
+            return List.of(field, BooleanRepeats.columnOf(field));
+        }
+        return column.mixedIn().contains(index) ? List.of(field, Field.realsOf(field)) : List.of(field);
     }
 
     /** Has it give each long's nearest double, as sums and scores take it from any field. */

@@ -167,7 +167,8 @@ public final class SearchedSegment {
         return value.equals(cache.peek(slot, key));
     }
 
-    void recount(Object key, Object value, long bytes) {
+    /** Counts a {@linkplain #cached cached} value at another size, if it is still there. */
+    public void recount(Object key, Object value, long bytes) {
         cache.recount(slot, key, value, bytes);
     }
 

@@ -64,6 +64,9 @@ public final class Translator {
     /** Boosts are multiplied and added as floats, and must not overflow. */
     private static final double MAX_BOOST = 1e30;
 
+    private static final int MOST_NOTED_TERMS = 64;
+
+    private final List<Term> firstTerms = new ArrayList<>();
     private final String index;
     private final Vocabulary vocabulary;
     private final Budget budget;
@@ -162,6 +165,11 @@ public final class Translator {
         return 1 + words + 100 * fuzzyWords;
     }
 
+    /** Those that it has met so far, unless they are very many. */
+    public List<Term> firstTerms() {
+        return firstTerms;
+    }
+
     String index() {
         return index;
     }
@@ -238,6 +246,9 @@ public final class Translator {
             throw tooManyClauses();
         }
         Term term = new Term(scoped(path), text);
+        if (firstTerms.size() < MOST_NOTED_TERMS) {
+            firstTerms.add(term);
+        }
         if (scored) {
             vocabulary.frequency(term);
         }

@@ -211,7 +211,8 @@ final class RandomSearches {
                                 0,
                                 Statistic.COUNT)),
                         1 + random.nextInt(8),
-                        100,
+                        // With no recount to follow, an indexer returns just so many.
+                        0,
                         null,
                         List.of());
         };

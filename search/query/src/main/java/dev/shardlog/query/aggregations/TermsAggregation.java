@@ -48,7 +48,8 @@ public record TermsAggregation(
         return order.getFirst().by() == BucketOrder.By.COUNT && order.getFirst().descending();
     }
 
-    boolean canAskForMore() {
+    /** Whether a recount follows if the candidates do not settle the answer. */
+    public boolean canAskForMore() {
         return thoroughCandidates > candidates;
     }
 
