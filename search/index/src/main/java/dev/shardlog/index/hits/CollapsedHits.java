@@ -186,7 +186,7 @@ final class CollapsedHits implements HitCollector {
     }
 
     @Override
-    public void absorb(HitCollector other) {
+    public void absorb(HitCollector other) throws IOException {
         other.inOrder().forEach(this::keep);
     }
 

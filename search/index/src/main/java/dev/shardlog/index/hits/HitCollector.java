@@ -5,15 +5,25 @@ import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.model.SortOrder;
 import java.io.IOException;
 import java.util.List;
 
 /** Keeps one thread's first hits. */
 public interface HitCollector {
-    static HitCollector of(Sorting sorting, Paging page, Budget budget) {
-        return page.collapse() == null
-                ? new TopHits(sorting, page, budget)
-                : new CollapsedHits(sorting, page, page.collapse().group(), budget);
+    /** @param sameScores whether all matches are known to score alike */
+    static HitCollector of(Sorting sorting, Paging page, boolean sameScores, Budget budget) {
+        if (page.collapse() != null) {
+            return new CollapsedHits(sorting, page, page.collapse().group(), budget);
+        }
+        TopHits top = new TopHits(sorting, page, budget);
+        List<SortOrder> orders = TopHits.ordersOf(page);
+        int depth = sameScores && orders.getFirst().by() == SortOrder.By.SCORE ? 1 : 0;
+        boolean ranksAlike = depth == orders.size()
+                || top.isByScore(depth)
+                || (orders.get(depth).by() == SortOrder.By.COLUMN
+                        && !orders.get(depth).column().hasTerms());
+        return ranksAlike && page.after().isEmpty() && page.top() > 0 ? new LeadingHits(top, depth, page.top()) : top;
     }
 
     void enter(SearchedSegment next, Matcher itsMatcher) throws IOException;
@@ -25,7 +35,7 @@ public interface HitCollector {
     void collect(int[] docs, float[] scores, int count) throws IOException;
 
     /** Takes over what another thread has kept. */
-    void absorb(HitCollector other);
+    void absorb(HitCollector other) throws IOException;
 
-    List<TopHits.Candidate> inOrder();
+    List<TopHits.Candidate> inOrder() throws IOException;
 }

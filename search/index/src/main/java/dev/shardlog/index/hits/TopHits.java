@@ -16,11 +16,11 @@ import dev.shardlog.query.model.SortOrder;
 import dev.shardlog.query.model.TieOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,8 @@ public final class TopHits implements HitCollector {
         this.budget = budget;
         this.worstFirst = new PriorityQueue<>(Collections.reverseOrder(this::compare));
         this.levels = new Level[orders.size() + 1];
-        this.tied = Stream.generate(Batch::new).limit(levels.length).toArray(Batch[]::new);
+        this.tied = new Batch[levels.length];
+        Arrays.setAll(tied, depth -> new Batch());
     }
 
     public static List<SortOrder> ordersOf(Paging page) {
@@ -100,7 +101,7 @@ public final class TopHits implements HitCollector {
     }
 
     /** A level is opened when it is first needed, which for the later ones may be never. */
-    private Level level(int depth) throws IOException {
+    Level level(int depth) throws IOException {
         Level level = levels[depth];
         if (level == null) {
             level = open(depth, requireNonNull(segment));
@@ -109,12 +110,21 @@ public final class TopHits implements HitCollector {
         return level;
     }
 
+    /** Takes a level that was opened on the same segment before. */
+    void use(int depth, @Nullable Level opened) {
+        levels[depth] = opened;
+    }
+
+    boolean isByScore(int depth) {
+        return depth < orders.size() && isBestFirst(orders.get(depth));
+    }
+
     private Level open(int depth, SearchedSegment in) throws IOException {
         return depth == orders.size() ? Level.ofTies(in) : Level.of(orders.get(depth), sorting, in, matcher);
     }
 
     /** Ranks are turned by this, so that the lower always comes first. */
-    private long flipOf(int depth) {
+    long flipOf(int depth) {
         return depth < orders.size() && orders.get(depth).descending() ? -1L : 0;
     }
 
@@ -396,12 +406,14 @@ public final class TopHits implements HitCollector {
     }
 
     @Override
-    public void absorb(HitCollector other) {
+    public void absorb(HitCollector other) throws IOException {
         other.inOrder().forEach(this::keep);
     }
 
     @Override
     public List<Candidate> inOrder() {
-        return worstFirst.stream().sorted(this::compare).toList();
+        List<Candidate> hits = new ArrayList<>(worstFirst);
+        hits.sort(this::compare);
+        return hits;
     }
 }

@@ -14,6 +14,11 @@ public record BoolClause(
     }
 
     @Override
+    public boolean scoresAlike() {
+        return should.isEmpty() && must.stream().allMatch(Clause::scoresAlike);
+    }
+
+    @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
         List<Matcher> required = new ArrayList<>();
         for (List<Clause> clauses : List.of(must, filter)) {

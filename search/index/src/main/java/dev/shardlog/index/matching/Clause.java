@@ -13,6 +13,11 @@ public interface Clause {
     @Nullable
     Matcher open(SearchedSegment segment) throws IOException;
 
+    /** Whether all its matches are known to have one score, in all segments. */
+    default boolean scoresAlike() {
+        return false;
+    }
+
     /** Opens some clauses, and leaves out those that match nothing. */
     static List<Matcher> openAll(List<Clause> clauses, SearchedSegment segment) throws IOException {
         List<Matcher> matchers = new ArrayList<>(clauses.size());

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 /** Gives every match of a clause the same score. */
 public record ConstantClause(Clause matching, float score) implements Clause {
     @Override
+    public boolean scoresAlike() {
+        return true;
+    }
+
+    @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
         Matcher matcher = matching.open(segment);
         return matcher == null

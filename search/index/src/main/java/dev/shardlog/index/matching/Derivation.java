@@ -26,6 +26,11 @@ public interface Derivation<T extends Derivation.Structure> {
     /** The work of building it, in the unit in which searches tell what doing without costs them. */
     long price(SearchedSegment segment) throws IOException;
 
+    /** Whether building it takes only about as long as a search, so that the search which finds it due does that itself. */
+    default boolean isQuick(SearchedSegment segment) throws IOException {
+        return segment.maxDoc() < 4096;
+    }
+
     /** The heap that is counted for it while it is built. */
     long likelyBytes(SearchedSegment segment) throws IOException;
 

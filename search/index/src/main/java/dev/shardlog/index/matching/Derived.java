@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts again as a new entry once it is evicted, has failed, has missed changes, or follows a column that has been replaced.
  */
 final class Derived<T extends Derivation.Structure> {
-    /** A smaller segment's structure takes about as long as a search, so the search builds it itself. */
-    private static final int LEAST_BUILT_APART = 4096;
-
     private final Derivation<T> derivation;
     private final List<String> fields;
 
@@ -93,7 +90,7 @@ final class Derived<T extends Derivation.Structure> {
         }
         segment.recount(derivation, this, likelyBytes);
         SearchedSegment newest = segment.atNewest(columns);
-        if (segment.maxDoc() < LEAST_BUILT_APART) {
+        if (derivation.isQuick(segment)) {
             build(newest);
         } else if (!segment.cache().buildApart(() -> build(newest))) {
             segment.forget(derivation, this);

@@ -2,17 +2,16 @@ package dev.shardlog.index.matching;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the documents that may reach a score, 64 at a time, from the most that each term can add. Outside the terms'
- * {@link Peaks}, such a document has a term that is enough alone. Or it has as many terms as it takes of the best, one of
- * which is <b>essential</b>: not among the weakest, which all together fall short. At a peak, it has that term and another,
- * unless that is enough alone.
+ * Finds the documents that may reach a score, from the most that each part of a sum can add.
+ *
+ * <p>It goes through the terms' {@link Peaks} first, best term first. A peak is a rival if its own score is enough, or if it has other
+ * parts, and would be enough with the most that those can add. Any other document is judged 64 at a time. It has a part that is enough
+ * alone. Or it has as many parts as it takes of the best, one of which is <b>essential</b>: not among the weakest, which all together
+ * fall short.
  */
 final class MaxScoreFilter implements ScoreFilter {
     /** Counting further costs more than it rules out. */
@@ -21,24 +20,35 @@ final class MaxScoreFilter implements ScoreFilter {
     /** Sums of floats are rounded, and a document that ties may still win. */
     private static final double MARGIN = 1 - 1e-5;
 
-    /** @param peaks the few of its documents where it can add more than {@code usual}, up to {@code most} */
-    private record Part(Matcher docs, float usual, @Nullable Matcher peaks, float most) {}
+    private static final long[] NO_DOCS = new long[Window.MOST_DOCS / Long.SIZE];
+
+    /** @param term null unless it has peaks */
+    private record Part(Matcher docs, float most, @Nullable TermScorer term) {}
 
     private final List<Part> parts = new ArrayList<>();
     private double everywhere;
     private double mostOfAll;
+
+    /** Best first, once they are all there. */
     private boolean sorted;
 
+    /** The parts as they are outside their peaks. Null until a score is so low that those matter. */
+    private @Nullable List<Part> usual;
+
     void add(Matcher clause, float most) {
-        add(clause, most, null, most);
+        add(clause, most, null);
     }
 
-    void add(Matcher clause, float usual, @Nullable Matcher peaks, float most) {
+    void add(TermScorer term) {
+        add(term, term.bestScore(), term);
+    }
+
+    private void add(Matcher clause, float most, @Nullable TermScorer term) {
         Matcher docs = clause.approximation();
         if (docs == null) {
             everywhere += most;
         } else if (most > 0) {
-            parts.add(new Part(docs, usual, peaks, most));
+            parts.add(new Part(docs, most, term));
             mostOfAll += most;
         }
     }
@@ -54,84 +64,82 @@ final class MaxScoreFilter implements ScoreFilter {
             return;
         }
         if (!sorted) {
-            parts.sort(Comparator.comparingDouble(Part::usual));
+            parts.sort(MaxScoreFilter::bestFirst);
             sorted = true;
         }
-        int weak = 0;
-        while (weak < parts.size() && parts.get(weak).usual() < needed) {
-            weak++;
-        }
         Window rivals = window.spare();
-        if (weak > 1) {
-            findByCounting(rivals, weak, needed);
-        }
-        for (int i = 0; i < parts.size(); i++) {
-            Part part = parts.get(i);
-            if (i >= weak) {
-                part.docs().addTo(rivals);
-            } else if (part.peaks() != null && part.most() >= needed) {
-                part.peaks().addTo(rivals);
-            }
+        if (addPeaks(rivals, needed)) {
+            addUsual(rivals, needed);
         }
         window.retain(rivals);
     }
 
-    private void findByCounting(Window rivals, int weak, double needed) throws IOException {
-        int essential = 0;
-        for (double sum = 0; essential < weak && (sum += parts.get(essential).usual()) < needed; ) {
-            essential++;
-        }
-        int terms = essential == weak ? 0 : fewestReaching(needed, weak, Part::usual);
-        double mostOfWeak = 0;
-        boolean anyPeaks = false;
-        for (int i = 0; i < weak; i++) {
-            mostOfWeak += parts.get(i).most();
-            anyPeaks |= parts.get(i).peaks() != null;
-        }
-        int termsAtPeak = anyPeaks && mostOfWeak >= needed ? fewestReaching(needed, weak, Part::most) : 0;
-        if (terms > essential && terms <= termsAtPeak) {
-            // So many terms always include an essential one, and so the first count finds those at peaks too.
-            termsAtPeak = 0;
-        }
-        if (terms + termsAtPeak == 0) {
-            return;
-        }
-        // The first count starts from an essential term.
-        Overlaps usual = new Overlaps(rivals, terms, weak);
-        Overlaps any = new Overlaps(usual.enough(), termsAtPeak, weak);
-        Window last = any.enough();
-        for (int i = weak - 1; i >= 0; i--) {
-            Window docs = last.spare();
-            parts.get(i).docs().addTo(docs);
-            usual.add(docs, i >= essential);
-            any.add(docs, true);
-        }
-        if (terms > 0) {
-            rivals.set(usual.enough());
-        }
-        if (termsAtPeak == 0) {
-            return;
-        }
-
-        Window peaks = last.spare();
-        for (int i = 0; i < weak; i++) {
-            Matcher some = parts.get(i).peaks();
-            if (some != null) {
-                some.addTo(peaks);
-            }
-        }
-        Overlaps.carry(last.words(), peaks.words(), rivals.words(), rivals.wordCount());
+    private static int bestFirst(Part one, Part other) {
+        return Float.compare(other.most, one.most);
     }
 
-    /** How many of the weak parts it takes, at least. Each alone is dealt with apart, so that is two or more. */
-    private int fewestReaching(double needed, int weak, ToDoubleFunction<Part> bound) {
-        double[] bounds = new double[weak];
-        Arrays.setAll(bounds, i -> bound.applyAsDouble(parts.get(i)));
-        Arrays.sort(bounds);
-        int terms = 0;
-        for (double sum = 0; terms < 2 || (sum < needed && terms < Math.min(weak, MOST_NEEDED)); terms++) {
-            sum += bounds[weak - 1 - terms];
+    /** Returns whether a document that is no peak may be a rival too. */
+    private boolean addPeaks(Window rivals, double needed) throws IOException {
+        long[] shared = null;
+        // No document scores more, unless it is a peak of a term that has had its turn.
+        double rest = mostOfAll;
+        for (int i = 0; i < parts.size() && rest >= needed; i++) {
+            Part part = parts.get(i);
+            if (part.term != null) {
+                if (shared == null) {
+                    shared = parts.size() == 1
+                            ? NO_DOCS
+                            : overlapsOf(parts, parts.size(), rivals, needed).words();
+                }
+                double others = rest - part.most;
+                part.term.addPeaks(rivals, needed, shared, needed - others);
+                rest = others + part.term.usualScore();
+            }
         }
-        return terms;
+        return rest >= needed;
+    }
+
+    private void addUsual(Window rivals, double needed) throws IOException {
+        if (usual == null) {
+            usual = new ArrayList<>();
+            for (Part part : parts) {
+                float most = part.term == null ? part.most : part.term.usualScore();
+                if (most > 0) {
+                    usual.add(new Part(part.docs, most, null));
+                }
+            }
+            usual.sort(MaxScoreFilter::bestFirst);
+        }
+        int strong = 0;
+        for (; strong < usual.size() && usual.get(strong).most >= needed; strong++) {
+            usual.get(strong).docs.addTo(rivals);
+        }
+        List<Part> weak = usual.subList(strong, usual.size());
+        int essential = weak.size();
+        for (double sum = 0; essential > 0 && (sum += weak.get(essential - 1).most) < needed; ) {
+            essential--;
+        }
+        if (essential > 0) {
+            rivals.add(overlapsOf(weak, essential, rivals, needed));
+        }
+    }
+
+    /**
+     * The documents that have two of some parts at least, and as many as it takes of the best. It uses a window's spares.
+     *
+     * @param essential they must have one of so many of the first
+     */
+    private static Window overlapsOf(List<Part> some, int essential, Window window, double needed) throws IOException {
+        int least = 0;
+        for (double sum = 0; least < 2 || (sum < needed && least < Math.min(some.size(), MOST_NEEDED)); least++) {
+            sum += some.get(least).most;
+        }
+        Overlaps overlaps = new Overlaps(window, least, some.size());
+        for (int i = 0; i < some.size(); i++) {
+            Window docs = overlaps.enough().spare();
+            some.get(i).docs.addTo(docs);
+            overlaps.add(docs, i < essential);
+        }
+        return overlaps.enough();
     }
 }

@@ -2,116 +2,228 @@ package dev.shardlog.index.matching;
 
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One term of one segment, decoded. Any thread may call. */
+/**
+ * One term of one segment, decoded. Each of its documents has a <b>place</b>, counted from 0, and in a text also a <b>kind</b>: its
+ * frequency and its norm, which are all that its score depends on. Any thread may call.
+ */
 public final class Postings {
+    /** A kind has this for any frequency from here on. */
+    static final int HIGH_FREQUENCY = 255;
+
     /** A term in more than one of this many documents gets a bitset: up to four times the size, and far quicker to join. */
     private static final int FREQUENT = 128;
 
-    /** Of its own objects and those of its peaks. */
-    private static final int OBJECT_BYTES = 160;
+    /** A list of this many is quick in a segment of any size. */
+    private static final int FEW = 32;
 
-    private static final int[] NONE = new int[0];
-    static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1);
+    /** Of its own objects and those of its peaks. */
+    private static final int OBJECT_BYTES = 192;
+
+    private static final int[] NO_NUMBERS = {};
+    private static final char[] NO_KINDS = {};
+    static final Postings ABSENT = listed(NO_NUMBERS, NO_KINDS);
 
     private final DocSet docs;
-    private final int[] repeated;
-    private final int[] frequencies;
-    private final int mostFrequency;
 
+    /** By place. There are none if the field has no norms, and no document repeats the term. */
+    private final char[] kinds;
+
+    /** For each two words of a bitset, the place of their first document. */
+    private final int[] ranks;
+
+    /** The places with a {@link #HIGH_FREQUENCY}, and their true frequencies. */
+    private final int[] highPlaces;
+
+    private final int[] highFrequencies;
+    private final long ceiling;
     private volatile @Nullable Peaks peaks;
 
-    private Postings(DocSet docs, int[] repeated, int[] frequencies, int mostFrequency) {
+    /** Gives each of some rising documents' kinds its norm. */
+    interface Norms {
+        void addTo(int[] docs, char[] kinds) throws IOException;
+    }
+
+    private Postings(DocSet docs, char[] kinds, int[] highPlaces, int[] highFrequencies) {
         this.docs = docs;
-        this.repeated = repeated;
-        this.frequencies = frequencies;
-        this.mostFrequency = mostFrequency;
+        this.kinds = kinds;
+        this.highPlaces = highPlaces;
+        this.highFrequencies = highFrequencies;
+        this.ranks = kinds.length > 0 && docs instanceof DocSet.Marked marked
+                ? ranksOf(marked.bits().getBits())
+                : NO_NUMBERS;
+        this.ceiling = Ceiling.of(kinds);
     }
 
-    static Postings load(LeafReader segment, Term term) throws IOException {
+    /** None of them may have a {@link #HIGH_FREQUENCY}. */
+    static Postings listed(int[] docs, char[] kinds) {
+        return new Postings(new DocSet.Listed(docs), kinds, NO_NUMBERS, NO_NUMBERS);
+    }
+
+    private static int[] ranksOf(long[] words) {
+        int[] ranks = new int[Math.ceilDiv(words.length, 2)];
+        for (int i = 1; i < ranks.length; i++) {
+            ranks[i] = ranks[i - 1] + Long.bitCount(words[2 * i - 2]) + Long.bitCount(words[2 * i - 1]);
+        }
+        return ranks;
+    }
+
+    static boolean isListed(int count, int maxDoc) {
+        return count <= Math.max(FEW, maxDoc / FREQUENT);
+    }
+
+    /** @param norms null if the field has none */
+    static Postings load(LeafReader segment, Term term, @Nullable Norms norms) throws IOException {
         TermsEnum terms = Terms.getTerms(segment, term.field()).iterator();
-        if (!terms.seekExact(term.bytes())) {
-            return ABSENT;
-        }
-        int count = terms.docFreq();
-        boolean repeats = terms.totalTermFreq() > count;
-        PostingsEnum postings = terms.postings(null, repeats ? PostingsEnum.FREQS : PostingsEnum.NONE);
-        DocSet docs = count > segment.maxDoc() / FREQUENT
-                ? new DocSet.Marked(new FixedBitSet(segment.maxDoc()), count)
-                : new DocSet.Listed(new int[count]);
-        IntArrayList repeated = new IntArrayList();
-        IntArrayList frequencies = new IntArrayList();
-        int most = 1;
-        for (int i = 0; i < count; i++) {
-            int doc = postings.nextDoc();
-            switch (docs) {
-                case DocSet.Marked marked -> marked.bits().set(doc);
-                case DocSet.Listed listed -> listed.docs()[i] = doc;
-            }
-            if (repeats && postings.freq() > 1) {
-                repeated.add(doc);
-                frequencies.add(postings.freq());
-                most = Math.max(most, postings.freq());
-            }
-        }
-        return repeats
-                ? new Postings(docs, repeated.toArray(), frequencies.toArray(), most)
-                : new Postings(docs, NONE, NONE, 1);
+        return terms.seekExact(term.bytes()) ? load(terms, segment.maxDoc(), norms) : ABSENT;
     }
 
-    /** With the frequency and the norm of each of a few documents. */
-    static Postings ofFew(int[] docs, int[] frequencies, byte[] norms) {
-        int most = 1;
-        for (int frequency : frequencies) {
-            most = Math.max(most, frequency);
+    /** The term that they are at. */
+    static Postings load(TermsEnum terms, int maxDoc, @Nullable Norms norms) throws IOException {
+        int[] listed = new int[terms.docFreq()];
+        boolean repeats = terms.totalTermFreq() > listed.length;
+        char[] kinds = repeats || norms != null ? new char[listed.length] : NO_KINDS;
+        IntArrayList highPlaces = new IntArrayList(0);
+        IntArrayList highFrequencies = new IntArrayList(0);
+        PostingsEnum postings = terms.postings(null, repeats ? PostingsEnum.FREQS : PostingsEnum.NONE);
+        for (int place = 0; place < listed.length; place++) {
+            listed[place] = postings.nextDoc();
+            int frequency = repeats ? postings.freq() : 1;
+            if (frequency >= HIGH_FREQUENCY) {
+                highPlaces.add(place);
+                highFrequencies.add(frequency);
+            }
+            if (kinds.length > 0) {
+                kinds[place] = kindOf(Math.min(frequency, HIGH_FREQUENCY), 0);
+            }
         }
-        // A frequency of 1 does no harm among the repeats.
-        Postings postings =
-                new Postings(new DocSet.Listed(docs), most > 1 ? docs : NONE, most > 1 ? frequencies : NONE, most);
-        postings.peaks = Peaks.ofFew(frequencies, most, norms);
-        return postings;
+        if (norms != null) {
+            norms.addTo(listed, kinds);
+        }
+        DocSet docs = isListed(listed.length, maxDoc) ? new DocSet.Listed(listed) : marked(listed, maxDoc);
+        return highPlaces.isEmpty()
+                ? new Postings(docs, kinds, NO_NUMBERS, NO_NUMBERS)
+                : new Postings(docs, kinds, highPlaces.toArray(), highFrequencies.toArray());
+    }
+
+    private static DocSet marked(int[] docs, int maxDoc) {
+        FixedBitSet bits = new FixedBitSet(maxDoc);
+        long[] words = bits.getBits();
+        for (int doc : docs) {
+            words[doc >> 6] |= 1L << doc;
+        }
+        return new DocSet.Marked(bits, docs.length);
+    }
+
+    static char kindOf(int frequency, int norm) {
+        return (char) ((frequency << Byte.SIZE) | norm);
+    }
+
+    /** At most {@link #HIGH_FREQUENCY}. */
+    static int frequencyOf(int kind) {
+        return kind >>> Byte.SIZE;
+    }
+
+    static int normOf(int kind) {
+        return kind & 0xff;
     }
 
     public DocSet docs() {
         return docs;
     }
 
-    /** At least the documents that have it more than once, which are few for most terms. */
-    public int[] repeated() {
-        return repeated;
+    /** Reads the start of its arrays, and returns a number of no meaning. */
+    int touch() {
+        int length = docs instanceof DocSet.Marked marked ? marked.bits().getBits().length : docs.count();
+        return length + kinds.length + ranks.length;
     }
 
-    /** How often each of those has it. */
-    public int[] frequencies() {
-        return frequencies;
+    char[] kinds() {
+        return kinds;
     }
 
+    /** Negative if the document lacks the term. It must have kinds. */
+    int placeOf(int doc) {
+        return switch (docs) {
+            case DocSet.Listed(int[] listed) -> Arrays.binarySearch(listed, doc);
+            case DocSet.Marked(FixedBitSet bits, int _) -> bits.get(doc) ? placeIn(bits.getBits(), doc) : -1;
+        };
+    }
+
+    /** The place of a document that the words of its bitset have. */
+    int placeIn(long[] words, int doc) {
+        int word = doc >> 6;
+        return ranks[word >> 1]
+                + Long.bitCount(words[word & ~1] & -(long) (word & 1))
+                + Long.bitCount(words[word] & ((1L << doc) - 1));
+    }
+
+    int frequencyAt(int place) {
+        int frequency = frequencyOf(kinds[place]);
+        return frequency < HIGH_FREQUENCY ? frequency : highFrequencies[Arrays.binarySearch(highPlaces, place)];
+    }
+
+    /** No document has the term more often. */
     int mostFrequency() {
-        return mostFrequency;
+        return highFrequencies.length == 0
+                ? Ceiling.mostFrequency(ceiling)
+                : Arrays.stream(highFrequencies).max().orElseThrow();
     }
 
-    /** They are found when it is first scored. */
-    Peaks peaks(IOSupplier<Peaks> finder) throws IOException {
+    /** How often some documents have the term after the first time. */
+    public long repeatsAmong(FixedBitSet some) {
+        long repeats = 0;
+        if (mostFrequency() > 1) {
+            int[] all = listed();
+            for (int place = 0; place < all.length; place++) {
+                repeats += some.get(all[place]) ? frequencyAt(place) - 1 : 0;
+            }
+        }
+        return repeats;
+    }
+
+    /** By place. Not to be changed. */
+    int[] listed() {
+        return switch (docs) {
+            case DocSet.Listed(int[] listed) -> listed;
+            case DocSet.Marked(FixedBitSet bits, int count) -> {
+                int[] listed = new int[count];
+                bits.intoArray(0, bits.length(), 0, listed);
+                yield listed;
+            }
+        };
+    }
+
+    float bestScore(Similarity.SimScorer similarity) {
+        return Ceiling.bestScore(ceiling, mostFrequency(), similarity);
+    }
+
+    /** Those of a bitset are found when it is first needed for ranking. */
+    Peaks peaks(Similarity.SimScorer similarity) {
+        if (docs instanceof DocSet.Listed(int[] listed)) {
+            return new Peaks(listed, kinds, Ceiling.EMPTY);
+        }
         Peaks known = peaks;
         if (known == null) {
-            known = finder.get();
+            known = Peaks.of(listed(), kinds, similarity);
             peaks = known;
         }
         return known;
     }
 
     long bytes() {
-        long kinds = docs instanceof DocSet.Listed ? 2L * docs.count() : 0;
-        long arrays = docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE + kinds;
+        long ofPeaks = docs instanceof DocSet.Marked ? 6L * kinds.length / Peaks.SHARE : 0;
+        long arrays = docs.bytes() + 2L * kinds.length + 4L * ranks.length + 8L * highPlaces.length + ofPeaks;
         return docs.count() == 0 ? 0 : OBJECT_BYTES + arrays;
     }
 }

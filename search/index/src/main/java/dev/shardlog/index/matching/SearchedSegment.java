@@ -8,14 +8,12 @@ import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.View;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOSupplier;
@@ -29,30 +27,20 @@ public final class SearchedSegment {
     /** Opening a column in the files costs about as much as reading this many documents. */
     private static final int COST_OF_OPENING = 1024;
 
-    private static final Presence ABSENT = new Presence("", false, false, 0);
+    /** A search remembers what it has learnt of so many fields. */
+    private static final int MOST_FIELDS = 8;
 
     private record ColumnKey(String field, BuiltValues.Form form) {}
 
     private record DemandKey(Object key) {}
 
-    private record FieldKey(String field) {}
-
-    private record RareKey(String field) {}
-
-    /**
-     * How the segment was built with a field.
-     *
-     * @param rarePrice see {@link RareTerms#priceOf}
-     */
-    private record Presence(String field, boolean present, boolean hasNorms, long rarePrice) {}
-
-    /** What the search has learnt of a field. It holds for as long as the search does. */
-    private record Known(Presence presence, @Nullable RareTerms rare) {}
+    private record Known(
+            SearchedField field, int count, @Nullable Known before) {}
 
     private final View.Leaf leaf;
     private final int place;
-    /** Threads may race for it. A query mostly asks for several terms of one field in turn. */
-    private @Nullable Known lastWithTerms;
+    /** Threads may race for it. */
+    private @Nullable Known fields;
 
     private final SearchedSegment root;
     private final String path;
@@ -176,69 +164,38 @@ public final class SearchedSegment {
         cache.remove(slot, key, value);
     }
 
+    SearchedField field(String name) {
+        Known newest = fields;
+        for (Known known = newest; known != null; known = known.before) {
+            if (known.field.name().equals(name)) {
+                return known.field;
+            }
+        }
+        SearchedField field = new SearchedField(this, name);
+        fields = newest == null || newest.count == MOST_FIELDS
+                ? new Known(field, 1, null)
+                : new Known(field, newest.count + 1, newest);
+        return field;
+    }
+
     /** As it was built. See {@link #changed}. */
     public Postings postings(Term term) throws IOException {
-        Known known = lastWithTerms;
-        if (known == null || !known.presence.field.equals(term.field())) {
-            Presence presence = presenceOf(term.field());
-            if (!presence.present) {
-                return Postings.ABSENT;
-            }
-            known = new Known(
-                    presence,
-                    presence.rarePrice == 0
-                            ? null
-                            : onDemand(
-                                    new RareKey(term.field()),
-                                    1,
-                                    presence.rarePrice + 1,
-                                    () -> new RareTerms(reader(), term.field()),
-                                    RareTerms::bytes));
-            lastWithTerms = known;
-        }
-        Postings rare = known.rare == null ? null : known.rare.find(term.bytes());
-        return rare != null ? rare : cached(term, () -> Postings.load(reader(), term), Postings::bytes);
+        return field(term.field()).postings(term);
     }
 
     /** The documents whose values of a field may differ from the postings. */
     public DocSet changed(String field) {
-        Column column = leaf.changing(field);
-        return column == null ? DocSet.Listed.EMPTY : column.changed();
+        return field(field).changed();
     }
 
     /** False if no document has the field. */
     public boolean mayHave(String field) {
-        return leaf.changing(field) != null || presenceOf(field).present;
-    }
-
-    boolean hasNorms(String field) {
-        return presenceOf(field).hasNorms;
-    }
-
-    /** One row of the cache answers for all segments, where each has a map of its own. */
-    private Presence presenceOf(String field) {
-        Known known = lastWithTerms;
-        if (known != null && known.presence.field.equals(field)) {
-            return known.presence;
-        }
-        try {
-            return cached(
-                    new FieldKey(field),
-                    () -> {
-                        FieldInfo info = reader().getFieldInfos().fieldInfo(field);
-                        return info == null
-                                ? ABSENT
-                                : new Presence(field, true, info.hasNorms(), RareTerms.priceOf(reader(), field));
-                    },
-                    any -> 2L * field.length());
-        } catch (IOException unreadable) {
-            throw new UncheckedIOException(unreadable);
-        }
+        return field(field).mayHaveValues();
     }
 
     /** It is empty if the field has the other form: an index may have gained it since the search was planned. */
     public ColumnReader column(String field, boolean hasTerms) throws IOException {
-        Column changing = leaf.changing(field);
+        Column changing = field(field).changing();
         return changing != null && changing.hasTerms() == hasTerms
                 ? leaf.read(changing)
                 : built(new ColumnKey(field, BuiltValues.Form.of(hasTerms)));

@@ -1,7 +1,6 @@
 package dev.shardlog.index.matching;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.similarities.Similarity;
@@ -21,25 +20,22 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
 
     /** Null if the document lacks the term. */
     public @Nullable Use useIn(SearchedSegment segment, int doc) throws IOException {
-        if (segment.changed(term.field()).count() > 0 || !segment.hasNorms(term.field())) {
+        SearchedField field = segment.field(term.field());
+        if (field.changed().count() > 0 || !field.hasNorms()) {
             Matcher matcher = open(segment);
             return matcher != null && matcher.matches(doc, segment) ? new Use(1, NO_NORM) : null;
         }
-        Postings postings = segment.postings(term);
-        if (!postings.docs().contains(doc)) {
-            return null;
-        }
-        long[] norm = new long[1];
-        segment.norms(term.field()).read(new int[] {doc}, 1, found -> norm[0] = found.values[0]);
-        int place = Arrays.binarySearch(postings.repeated(), doc);
-        return new Use(place < 0 ? 1 : postings.frequencies()[place], norm[0]);
+        Postings postings = field.postings(term);
+        int place = postings.placeOf(doc);
+        return place < 0 ? null : new Use(postings.frequencyAt(place), Postings.normOf(postings.kinds()[place]));
     }
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
-        Postings postings = segment.postings(term);
+        SearchedField field = segment.field(term.field());
+        Postings postings = field.postings(term);
         Matcher built = postings.docs().count() == 0 ? null : new SetMatcher(postings.docs());
-        if (segment.changed(term.field()).count() > 0) {
+        if (field.changed().count() > 0) {
             Clause live = new ValueClause(term.field(), Wanted.terms(List.of(term.bytes())), same -> built);
             return similarity == null
                     ? live.open(segment)
@@ -48,8 +44,8 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         if (built == null || similarity == null) {
             return built;
         }
-        return segment.hasNorms(term.field())
-                ? new TermScorer(segment, built, postings, term.field(), similarity)
+        return field.hasNorms()
+                ? new TermScorer(built, postings, similarity)
                 : new ConstantClause(same -> built, similarity.score(1, NO_NORM)).open(segment);
     }
 }

@@ -83,11 +83,18 @@ final class Drafter {
                 List<Reader> must = readersOf(bool.must());
                 List<Reader> should = readersOf(bool.should());
                 yield (hit, known) -> {
-                    if (!known && !matches(clause, hit)) {
+                    boolean allScore = bool.filter().isEmpty() && bool.mustNot().isEmpty();
+                    if (!known && !allScore && !matches(clause, hit)) {
                         return null;
                     }
-                    List<Formula> parts = readAll(must, hit, true);
+                    List<Formula> parts = readAll(must, hit, known || !allScore);
+                    if (parts.size() < must.size()) {
+                        return null;
+                    }
                     parts.addAll(readAll(should, hit, false));
+                    if (allScore && (parts.isEmpty() || parts.size() - must.size() < bool.minimumShould())) {
+                        return null;
+                    }
                     return parts.size() == 1 ? parts.getFirst() : new Formula.Sum(parts);
                 };
             }

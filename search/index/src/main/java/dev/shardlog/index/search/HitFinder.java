@@ -98,10 +98,12 @@ final class HitFinder {
         List<Sweep> shares = workers.run(
                 segments,
                 likelyWork(sample, documents),
-                () -> new Sweep(sorting, wanted, opened, postFilter, budget),
+                () -> new Sweep(sorting, wanted, opened, query.scoresAlike(), postFilter, budget),
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
-        shares.subList(1, shares.size()).forEach(all::absorb);
+        for (Sweep other : shares.subList(1, shares.size())) {
+            all.absorb(other);
+        }
         return all;
     }
 

@@ -5,12 +5,12 @@ import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.Postings;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.TermLookup;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
@@ -37,8 +37,20 @@ final class LiveCounts {
 
     private LiveCounts() {}
 
+    static long frequency(List<SearchedSegment> segments, Term term) throws IOException {
+        Postings[] each = TermLookup.inEach(segments, term);
+        long sum = 0;
+        for (int i = 0; i < each.length; i++) {
+            sum += frequency(segments.get(i), term, each[i].docs());
+        }
+        return sum;
+    }
+
     static long frequency(SearchedSegment segment, Term term) throws IOException {
-        DocSet built = segment.postings(term).docs();
+        return frequency(segment, term, segment.postings(term).docs());
+    }
+
+    private static long frequency(SearchedSegment segment, Term term, DocSet built) throws IOException {
         long[] frequency = {liveAmong(segment, built)};
         if (segment.changed(term.field()).count() == 0) {
             return frequency[0];
@@ -57,11 +69,7 @@ final class LiveCounts {
 
     /** How often live documents have a term after the first time. */
     static long repeats(SearchedSegment segment, Term term) throws IOException {
-        Postings postings = segment.postings(term);
-        return IntStream.range(0, postings.repeated().length)
-                .filter(place -> segment.leaf().live().get(postings.repeated()[place]))
-                .mapToLong(place -> postings.frequencies()[place] - 1)
-                .sum();
+        return segment.postings(term).repeatsAmong(segment.leaf().live());
     }
 
     private static long liveAmong(SearchedSegment segment, DocSet docs) {

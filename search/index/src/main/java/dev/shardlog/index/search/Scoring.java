@@ -31,6 +31,7 @@ final class Scoring implements Vocabulary {
 
     private final Map<String, Expansion> expansions = new TreeMap<>();
     private boolean reweighed;
+    private @Nullable TermSimilarity last;
 
     Scoring(Statistics statistics, @Nullable TermCounter since) {
         this.statistics = statistics;
@@ -40,7 +41,9 @@ final class Scoring implements Vocabulary {
     @Override
     public Similarity.SimScorer similarity(float boost, List<Term> terms) {
         if (terms.size() == 1) {
-            return new TermSimilarity(Bm25.of(boost, sizeOf(terms.getFirst().field()), counted(terms.getFirst())));
+            Bm25 bm25 = Bm25.of(boost, sizeOf(terms.getFirst().field()), counted(terms.getFirst()));
+            last = new TermSimilarity(bm25, last != null && last.bm25.meanLength() == bm25.meanLength() ? last : null);
+            return last;
         }
         return BM25.scorer(
                 boost,

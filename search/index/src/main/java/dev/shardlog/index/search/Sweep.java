@@ -38,12 +38,18 @@ final class Sweep {
     private boolean exact = true;
     private float bestScore;
 
-    Sweep(Sorting sorting, Search search, Clause query, @Nullable Clause postFilter, Budget budget) {
+    Sweep(
+            Sorting sorting,
+            Search search,
+            Clause query,
+            boolean sameScores,
+            @Nullable Clause postFilter,
+            Budget budget) {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
         this.budget = budget;
-        this.top = HitCollector.of(sorting, search.page(), budget);
+        this.top = HitCollector.of(sorting, search.page(), sameScores, budget);
         this.matches = new Matches(budget::borrow);
         this.scored = search.page().scored();
         this.scoresAll = scored && search.page().trackScores() && !search.page().isBestFirst();
@@ -124,7 +130,7 @@ final class Sweep {
     }
 
     /** Takes over what another thread has found. */
-    void absorb(Sweep other) {
+    void absorb(Sweep other) throws IOException {
         total += other.total;
         exact &= other.exact;
         bestScore = Math.max(bestScore, other.bestScore);
@@ -145,7 +151,7 @@ final class Sweep {
         return bestScore;
     }
 
-    List<TopHits.Candidate> hits() {
+    List<TopHits.Candidate> hits() throws IOException {
         return top.inOrder();
     }
 

@@ -96,11 +96,7 @@ final class TermCounter implements Vocabulary {
         Long frequency = known.get(term.text());
         if (frequency == null) {
             budget.keep(Statistics.bytesOf(term.text()));
-            long sum = 0;
-            for (SearchedSegment segment : segments) {
-                sum += LiveCounts.frequency(segment, term);
-            }
-            frequency = sum;
+            frequency = LiveCounts.frequency(segments, term);
             known.put(term.text(), frequency);
         }
         return frequency;

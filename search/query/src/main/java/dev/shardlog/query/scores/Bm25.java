@@ -27,7 +27,15 @@ public record Bm25(float boost, float rarity, float meanLength) {
     }
 
     public float score(float frequency, int length) {
-        float brevity = 1 / (K1 * (1 - B + B * length / meanLength));
+        return scoreByBrevity(frequency, brevity(length));
+    }
+
+    /** All that a score takes from the text's length. It is the same for all terms of a field. */
+    public float brevity(int length) {
+        return 1 / (K1 * (1 - B + B * length / meanLength));
+    }
+
+    public float scoreByBrevity(float frequency, float brevity) {
         return weight() - weight() / (1 + frequency * brevity);
     }
 
