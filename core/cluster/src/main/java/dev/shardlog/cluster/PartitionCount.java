@@ -27,6 +27,12 @@ public final class PartitionCount {
     /** One zone is usually one machine, where a further copy brings no cores, and applies every write once more. */
     private static final int COPIES_IN_ONE_ZONE = 4;
 
+    /**
+     * Until the load calls for more partitions, so many zones each get a copy of every one. Searches then stay in their
+     * zone, and the loss of a zone leaves two copies.
+     */
+    private static final int ZONES_WITH_A_COPY = 3;
+
     /** Up to this many, a partition costs a search little, so nothing needs to be measured first. */
     private static final int MOST_UNMEASURED = 8;
 
@@ -61,10 +67,11 @@ public final class PartitionCount {
         if (settings.partitions() != Settings.AUTO) {
             return Math.min(settings.partitions(), settings.shards());
         }
-        boolean oneZone = zones.values().stream().distinct().count() == 1;
+        int zoneCount = Math.clamp(Set.copyOf(zones.values()).size(), 1, ZONES_WITH_A_COPY);
         int writers = settings.expected(Role.WRITER).size();
         int expected = Math.max(
-                Math.ceilDiv(writers, WRITERS_EACH), oneZone ? Math.ceilDiv(zones.size(), COPIES_IN_ONE_ZONE) : 1);
+                Math.min(Math.ceilDiv(writers, WRITERS_EACH), Math.ceilDiv(zones.size(), zoneCount)),
+                zoneCount == 1 ? Math.ceilDiv(zones.size(), COPIES_IN_ONE_ZONE) : 1);
         int guess = Math.max(Math.min(expected, MOST_UNMEASURED), Math.min(writers, machines) / MACHINES_EACH);
         int count = settings.replicas() == Settings.AUTO
                 ? Math.clamp(guess, needed(settings, zones, load), most(settings, zones))
