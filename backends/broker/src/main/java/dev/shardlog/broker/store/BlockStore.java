@@ -106,6 +106,7 @@ public final class BlockStore {
 
     /** Completes once these blocks, which {@code joined} consists of, are synced, and after every earlier write. */
     public CompletableFuture<Done> write(byte[] joined, List<Block> blocks) {
+        reads.noteAppend(joined.length);
         return journal.write(joined, blocks);
     }
 

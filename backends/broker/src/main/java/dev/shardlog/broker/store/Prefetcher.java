@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reads a whole journal file into the page cache, once scattered reads of it would cost about as much as that does. A
  * reader of a few shards then never pays for the others, and readers of many get the disk's sequential speed.
+ *
+ * <p>At full speed it would fill the disk's queue, and every sync would wait behind it. So beside appends it keeps to a
+ * pace, which is still several times theirs, so that a reader catches up.
  */
 final class Prefetcher {
     private static final int BYTES_PER_SEEK = 32 << 10;
@@ -19,10 +22,53 @@ final class Prefetcher {
     /** How long demand for a file adds up, and so how long it is assumed to stay in the cache. */
     private static final Duration REMEMBER_FOR = Duration.ofSeconds(30);
 
+    private static final long LEAST_BYTES_PER_SECOND = 200 << 20;
+    private static final int TIMES_APPENDS = 4;
+    private static final Duration REST = Duration.ofMillis(2);
+
     private static final class Demand {
         long seeks;
         boolean met;
         CompletableFuture<Done> loaded = Done.now();
+    }
+
+    /** One file, on its way into the cache. */
+    private final class Load {
+        final CompletableFuture<Done> ended = new CompletableFuture<>();
+
+        private final long id;
+        private final int end;
+        private final long startNs = loop.nowNs();
+        private final long appendedBefore = appendedBytes;
+        private int at;
+
+        Load(DataFile file) {
+            this.id = file.id;
+            this.end = file.framesEnd;
+        }
+
+        void proceed() {
+            if (at == end) {
+                ended.complete(Done.DONE);
+            } else if (isAhead()) {
+                loop.schedule(REST, this::proceed);
+            } else {
+                int from = at;
+                int to = Math.min(end, from + stepBytes);
+                at = to;
+                CompletableFuture<Done> step = worker.run(() -> {
+                    in.skim(disk, id, from, to);
+                    return Done.DONE;
+                });
+                loop.when(step, skimmed -> proceed(), ended::completeExceptionally);
+            }
+        }
+
+        private boolean isAhead() {
+            long appended = appendedBytes - appendedBefore;
+            double seconds = (loop.nowNs() - startNs) / 1e9;
+            return appended > 0 && at > TIMES_APPENDS * appended && at > LEAST_BYTES_PER_SECOND * seconds;
+        }
     }
 
     private final Loop loop;
@@ -30,12 +76,19 @@ final class Prefetcher {
     private final Worker worker;
     private final PageReader in;
     private final Map<Long, Demand> demands = new HashMap<>();
+    private final int stepBytes;
+    private long appendedBytes;
 
     Prefetcher(Loop loop, Disk disk, StorageTuning tuning) {
         this.loop = loop;
         this.disk = disk;
         this.worker = loop.worker("prefetch");
         this.in = new PageReader(tuning.ioBytes());
+        this.stepBytes = tuning.ioBytes();
+    }
+
+    void noteAppend(int bytes) {
+        appendedBytes += bytes;
     }
 
     /** Completes when the want is best read. The file must stay pinned until then. */
@@ -44,19 +97,17 @@ final class Prefetcher {
             return Done.now();
         }
         long id = file.id;
-        int framesEnd = file.framesEnd;
         Demand demand = demands.computeIfAbsent(id, unwanted -> {
             loop.schedule(REMEMBER_FOR, () -> demands.remove(id));
             return new Demand();
         });
         Extent extent = want.extent();
         demand.seeks += Math.ceilDiv(extent.runCount * (want.to() - want.from()), extent.to - extent.from);
-        if (!demand.met && demand.seeks * BYTES_PER_SEEK >= framesEnd) {
+        if (!demand.met && demand.seeks * BYTES_PER_SEEK >= file.framesEnd) {
             demand.met = true;
-            demand.loaded = worker.run(() -> {
-                in.skim(disk, id, 0, framesEnd);
-                return Done.DONE;
-            });
+            Load load = new Load(file);
+            demand.loaded = load.ended;
+            load.proceed();
         }
         return demand.loaded;
     }

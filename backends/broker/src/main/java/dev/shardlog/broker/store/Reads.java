@@ -81,6 +81,10 @@ final class Reads {
         }
     }
 
+    void noteAppend(int bytes) {
+        prefetcher.noteAppend(bytes);
+    }
+
     CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes, boolean urgent) {
         if (waiting.size() + waitingSmall.size() + waitingOversized.size() >= MAX_WAITING) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many reads are waiting"));

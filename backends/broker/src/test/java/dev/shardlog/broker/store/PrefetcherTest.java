@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PrefetcherTest {
     private static final int SHARDS = 128;
@@ -61,6 +63,27 @@ final class PrefetcherTest {
     @Test
     void aFileIsReadWholeOnceAndOnlyWhenManyShardsWantIt() {
         assertThat(prefetches(SHARDS, 1 << 20)).startsWith(false, false, false).containsOnlyOnce(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPrefetchRestsOnlyBesideAppends(boolean appends) {
+        disk.setMaxDelay(Duration.ofNanos(10_000));
+        if (appends) {
+            appendFrom(0);
+        }
+        long startNs = world.nowNs();
+
+        assertThat(prefetches(SHARDS, 1 << 20)).contains(true);
+
+        Duration took = Duration.ofNanos(world.nowNs() - startNs);
+        assertThat(took.compareTo(Duration.ofMillis(4)) > 0).as("after " + took).isEqualTo(appends);
+    }
+
+    private void appendFrom(int offset) {
+        List<Block> blocks = List.of(Block.of(new SegmentId(SHARDS, 1, 0), offset, 1, new byte[1]));
+        var _ = store.write(Block.join(blocks), blocks);
+        world.after(Duration.ofNanos(50_000), () -> appendFrom(offset + 1));
     }
 
     @Test
