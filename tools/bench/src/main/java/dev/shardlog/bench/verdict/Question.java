@@ -152,8 +152,20 @@ public final class Question {
     private boolean hasWords(JsonNode source) {
         return words.isEmpty()
                 || textFields.stream()
-                        .map(field -> split(source.path(field).asString("")))
-                        .anyMatch(text -> words.stream().filter(text::contains).count() >= leastWords);
+                        .map(field -> source.path(field).asString(""))
+                        .anyMatch(text ->
+                                words.stream().filter(word -> has(text, word)).count() >= leastWords);
+    }
+
+    /** The same as looking in its {@link #split}, which would make a string of each word of each hit. */
+    private static boolean has(String text, String word) {
+        for (int at = text.indexOf(word); at >= 0 && at < text.length(); at = text.indexOf(word, at + 1)) {
+            int end = at + word.length();
+            if ((at == 0 || text.charAt(at - 1) == ' ') && (end == text.length() || text.charAt(end) == ' ')) {
+                return true;
+            }
+        }
+        return false;
     }
 
     JsonNode aggregations() {

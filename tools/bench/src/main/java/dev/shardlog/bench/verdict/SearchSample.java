@@ -8,6 +8,7 @@ import dev.shardlog.bench.scenario.SearchKind;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Write;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +26,15 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class SearchSample {
     private static final int MOST_OF_EACH_KIND = 16;
+    private static final int HASH_MASK = (1 << 14) - 1;
 
     private final Stage stage;
     private final List<Question> questions = new ArrayList<>();
     /** For each field and word, a bit for each question that seeks it there. */
     private final Map<String, Map<String, Long>> seekers = new HashMap<>();
+
+    /** The low bits of the {@link String#hashCode} of each of those words. */
+    private final BitSet soughtHashes = new BitSet();
 
     SearchSample(Stage stage) {
         this.stage = stage;
@@ -48,6 +53,7 @@ final class SearchSample {
                     Map<String, Long> byWord = seekers.computeIfAbsent(field, absent -> new HashMap<>());
                     question.words().forEach(word -> byWord.merge(word, 1L << questions.size(), (a, b) -> a | b));
                 }
+                question.words().forEach(word -> soughtHashes.set(word.hashCode() & HASH_MASK));
                 questions.add(question);
             }
         }
@@ -66,7 +72,7 @@ final class SearchSample {
         long bits = 0;
         int[] found = new int[questions.size()];
         Set<String> counted = new HashSet<>();
-        for (String word : Question.split(text)) {
+        for (String word : likelyWordsOf(text)) {
             long asking = byWord.getOrDefault(word, 0L);
             if (asking != 0 && counted.add(word)) {
                 for (; asking != 0; asking &= asking - 1) {
@@ -76,6 +82,26 @@ final class SearchSample {
             }
         }
         return bits;
+    }
+
+    /** Every word that is sought, and a few others. Only these become strings, since millions pass in a second. */
+    private List<String> likelyWordsOf(String text) {
+        List<String> words = new ArrayList<>(0);
+        int start = 0;
+        int hash = 0;
+        for (int at = 0; at <= text.length(); at++) {
+            char letter = at < text.length() ? text.charAt(at) : ' ';
+            if (letter != ' ') {
+                hash = 31 * hash + letter;
+                continue;
+            }
+            if (soughtHashes.get(hash & HASH_MASK)) {
+                words.add(text.substring(start, at));
+            }
+            start = at + 1;
+            hash = 0;
+        }
+        return words;
     }
 
     /**
