@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Evidence;
 import dev.shardlog.cluster.ExpiringBuckets;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
@@ -32,12 +33,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Judges, from one writer's own traffic, which backends its shards had better leave: those that are dead, and those that
- * are slow for another reason than their queue. It is quick only while there is somewhere better to go.
+ * are slow for another reason than their queue or the load of the machines. It is quick only while there is somewhere better to go.
  */
 public final class Fallback {
     private static final Logger LOG = LoggerFactory.getLogger(Fallback.class);
@@ -66,6 +68,12 @@ public final class Fallback {
     /** Probes do not warm all of it, so shards may wait on it in vain for this many times the allowance. */
     private static final int COLD_STAYS_FACTOR = 6;
 
+    /**
+     * On a quiet machine an object takes about so many times as long as an append to brokers. Busy cores and disks stretch both,
+     * so a wait within this many times the brokers' says nothing against a store.
+     */
+    private static final int OBJECT_WAIT_FACTOR = 25;
+
     private final Loop loop;
     private final Timings timings;
     private final Metadata metadata;
@@ -83,6 +91,9 @@ public final class Fallback {
 
     /** Since the latest order to each backend. */
     private final Map<String, Stays> stays = new HashMap<>();
+
+    /** By backend on brokers. They run only while another backend keeps shards waiting. */
+    private final Map<String, SourceTrials> refugeTrials = new HashMap<>();
 
     private List<Plan> plansSeen = List.of();
     private long latestOrder;
@@ -156,7 +167,9 @@ public final class Fallback {
         }
         Suspicion suspicion = suspicionOf(backend);
         long silentMicros = MICROSECONDS.convert(suspicion.silence());
-        boolean isSilent = suspicion.silence().compareTo(PROBE_GAP.plus(longestProbeOf(backend))) >= 0;
+        // A cold backend warms up while this writer waits for a core too, so that part of the patience is in real time.
+        boolean isSilent = suspicion.silence().compareTo(PROBE_GAP.plus(longestWarmProbeOf(backend))) >= 0
+                && suspicion.wasLastHeardBefore(PROBE_GAP.plus(longestProbeOf(backend)));
         long failedMicros = Math.max(
                 MICROSECONDS.convert(suspicion.failedWait()),
                 standingOf(backend) == Standing.SUSPECT ? silentMicros : 0);
@@ -288,23 +301,40 @@ public final class Fallback {
             progress.strand();
         }
         boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
+        Duration half = limit.dividedBy(2);
+        // A backend that confirms nothing is left without a comparison.
+        if (!queued && health.trusts(backend) && progress.oldestWait().compareTo(half) >= 0 && stalled.compareTo(half) < 0) {
+            refuges(backend, Standing.TRUSTED).flatMap(this::trialsOn).forEach(SourceTrials::tryIfDue);
+        }
         boolean isDead = isLate
                 ? stalled.compareTo(limit) >= 0
                 : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
                         && !contacts.reaches(backend);
-        if (stalled.compareTo(timings.backendSilence()) >= 0) {
-            // This shard could not leave, so its writes wait for a guard, and their wait counts towards its verdict.
-            // The gap is left over for the round of appends that ends a mere stall.
-            suspect(backend, "has stopped answering", stalled.minus(PROBE_GAP));
-        } else if (isDead && hasRefuge(backend, Standing.PROBATION)) {
-            suspect(backend, "has stopped answering");
+        if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
+            // The wait counts towards a guard's verdict. The gap is left over for the round of appends that ends a mere stall.
+            suspect(backend, "has stopped answering", 
+                    stalled.compareTo(PROBE_GAP) > 0 ? stalled.minus(PROBE_GAP) : Duration.ZERO);
         } else if (isLate
                 && progress.oldestWait().compareTo(timings.lateAppend()) >= 0
                 && !queued
-                && hasRefuge(backend, Standing.TRUSTED)) {
+                && refuges(backend, Standing.TRUSTED).anyMatch(other -> doesBetter(other, progress.oldestWait()))) {
             // Never for one on probation, or shards would go to and fro between two slow backends.
             suspect(backend, "is slow");
         }
+    }
+
+    private boolean doesBetter(BackendSpec refuge, Duration wait) {
+        return trialsOn(refuge)
+                .allMatch(trials ->
+                        trials.slowestWarm().multipliedBy(OBJECT_WAIT_FACTOR).compareTo(wait) <= 0);
+    }
+
+    /** Only brokers are tried: a trial there is quick, and costs nothing. */
+    private Stream<SourceTrials> trialsOn(BackendSpec refuge) {
+        return refuge.servedBy() == Role.BROKER
+                ? Stream.of(refugeTrials.computeIfAbsent(
+                        refuge.name(), name -> new SourceTrials(loop, () -> probe(name, timings.slowAppend()))))
+                : Stream.empty();
     }
 
     /**
@@ -328,9 +358,11 @@ public final class Fallback {
     }
 
     private Duration longestProbeOf(String backend) {
-        return timings.backendSilence()
-                .plus(allowanceFor(backend))
-                .plus(patienceWith(backend).multipliedBy(COLD_PROBE_FACTOR));
+        return longestWarmProbeOf(backend).plus(patienceWith(backend).multipliedBy(COLD_PROBE_FACTOR));
+    }
+
+    private Duration longestWarmProbeOf(String backend) {
+        return timings.backendSilence().plus(allowanceFor(backend));
     }
 
     /** The allowance for hiccups, unless shards have nowhere else to go, so that writes would pay for it. */
@@ -342,8 +374,12 @@ public final class Fallback {
     }
 
     private boolean hasRefuge(String from, Standing worst) {
+        return refuges(from, worst).findAny().isPresent();
+    }
+
+    private Stream<BackendSpec> refuges(String from, Standing worst) {
         return metadata.state().backends().values().stream()
-                .anyMatch(other -> !other.name().equals(from)
+                .filter(other -> !other.name().equals(from)
                         && mayFallBackTo(other)
                         && standingOf(other.name()).compareTo(worst) <= 0
                         && contacts.reaches(other.name()));

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Trial appends on a backend that a switch has left. They show what writes would meet after a rollback. */
+/** Trial appends on a backend that shards may go back to. They show what writes would meet after a rollback or a fallback. */
 final class SourceTrials {
     private static final Duration GAP = Duration.ofMillis(250);
 
@@ -23,6 +23,7 @@ final class SourceTrials {
     private final Loop loop;
     private final Supplier<CompletableFuture<Duration>> probe;
     private final ArrayDeque<Trial> trials = new ArrayDeque<>();
+    private long ended;
     private boolean isProbing;
     private OptionalLong probeEndedNs = OptionalLong.empty();
     /** When the trial under way began. It goes on until one of its probes is answered, as a write would. */
@@ -46,6 +47,7 @@ final class SourceTrials {
                 probe.get(),
                 took -> {
                     trials.addLast(new Trial(loop.awakeNs(), took.plus(lost)));
+                    ended++;
                     beganNs = OptionalLong.empty();
                     probeEnded();
                 },
@@ -62,6 +64,17 @@ final class SourceTrials {
                 ? Optional.empty()
                 : Stream.concat(trials.stream().map(Trial::took), Stream.of(underWay()))
                         .max(Comparator.naturalOrder());
+    }
+
+    /** As {@link #slowest}, but for the first trial of all once it has ended, since that one met a cold path. */
+    Duration slowestWarm() {
+        return slowest()
+                .flatMap(_ -> trials.stream()
+                        .skip(ended == trials.size() ? 1 : 0)
+                        .map(Trial::took)
+                        .max(Comparator.naturalOrder()))
+                .filter(took -> took.compareTo(underWay()) > 0)
+                .orElse(underWay());
     }
 
     private Duration underWay() {

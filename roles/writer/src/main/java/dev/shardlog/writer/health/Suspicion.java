@@ -15,6 +15,8 @@ final class Suspicion {
     private final long sinceNs;
     private final Duration leftAt;
     private long answeredNs;
+    /** The same, by the clock that goes on in a pause. */
+    private long heardNs;
     /** The wait of the latest probe, or else of the shards. Zero if that probe passed. */
     private Duration failedWait;
 
@@ -29,6 +31,7 @@ final class Suspicion {
         this.sinceNs = loop.awakeNs();
         this.leftAt = leftAt;
         this.answeredNs = sinceNs - silence.toNanos();
+        this.heardNs = loop.nowNs() - silence.toNanos();
         this.failedWait = leftAt;
     }
 
@@ -48,6 +51,11 @@ final class Suspicion {
     /** Notes an answer, to a probe or to a shard that is still there. */
     void answered() {
         answeredNs = loop.awakeNs();
+        heardNs = loop.nowNs();
+    }
+
+    boolean wasLastHeardBefore(Duration ago) {
+        return loop.hasElapsed(heardNs, ago);
     }
 
     boolean hasLasted(Duration period) {

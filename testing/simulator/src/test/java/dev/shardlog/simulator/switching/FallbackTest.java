@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards leave a backend that stops answering, and return to it, with no operator. Time here is virtual. */
@@ -111,6 +112,33 @@ class FallbackTest {
         assertThat(scene.cluster.condition("writer-1").figures()).containsEntry("fallbacks", 0L);
         assertThat(parcels.size()).isEqualTo(Set.copyOf(parcels).size());
         scene.world.wires().setExtraDelay(message -> Duration.ZERO);
+        assertThat(scene.verify()).isPositive();
+    }
+
+    /** On full cores or disks, a store's slow second comes with slow appends to brokers too. Knocks touch no disk, and stay quick. */
+    @ParameterizedTest
+    @CsvSource({"0, 1200, 1", "60, 1200, 0", "60, 4000, 1"})
+    void aSlowStoreIsLeftOnlyIfBrokersDoFarBetter(int brokersMs, int storeMs, long fallbacks) {
+        Scene scene = new Scene(1, new SimCluster.Shape(4, 3, 1, 1, 3, 1), OBJECTS);
+        scene.clients.pipeline(Duration.ofMillis(20), ProducerOptions.DEFAULT);
+        scene.world
+                .wires()
+                .setExtraDelay(message -> !message.answer() && message.request() instanceof AppendBlocks
+                        ? Duration.ofMillis(brokersMs)
+                        : Duration.ZERO);
+        scene.runMillis(2000);
+        SimBucket.Speed usual = SimBucket.Speed.S3;
+        // It slows down by steps, so that it never falls silent.
+        for (int putMs = 100; putMs <= storeMs; putMs += 100) {
+            SimBucket.Latency put = new SimBucket.Latency(putMs, putMs + 1);
+            scene.cluster.bucket().setSpeed(new SimBucket.Speed(put, usual.get(), usual.list(), 1));
+            scene.runMillis(100);
+        }
+        scene.runMillis(500);
+        scene.cluster.bucket().setSpeed(usual);
+        scene.runMillis(3000);
+
+        assertThat(scene.cluster.condition("writer-1").figures()).containsEntry("fallbacks", fallbacks);
         assertThat(scene.verify()).isPositive();
     }
 
