@@ -303,7 +303,10 @@ public final class Fallback {
         boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
         Duration half = limit.dividedBy(2);
         // A backend that confirms nothing is left without a comparison.
-        if (!queued && health.trusts(backend) && progress.oldestWait().compareTo(half) >= 0 && stalled.compareTo(half) < 0) {
+        if (!queued
+                && health.trusts(backend)
+                && progress.oldestWait().compareTo(half) >= 0
+                && stalled.compareTo(half) < 0) {
             refuges(backend, Standing.TRUSTED).flatMap(this::trialsOn).forEach(SourceTrials::tryIfDue);
         }
         boolean isDead = isLate
@@ -311,8 +314,11 @@ public final class Fallback {
                 : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
                         && !contacts.reaches(backend);
         if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
-            // The wait counts towards a guard's verdict. The gap is left over for the round of appends that ends a mere stall.
-            suspect(backend, "has stopped answering", 
+            // The wait counts towards a guard's verdict. The gap is left over for the round of appends that ends a mere
+            // stall.
+            suspect(
+                    backend,
+                    "has stopped answering",
                     stalled.compareTo(PROBE_GAP) > 0 ? stalled.minus(PROBE_GAP) : Duration.ZERO);
         } else if (isLate
                 && progress.oldestWait().compareTo(timings.lateAppend()) >= 0

@@ -88,7 +88,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     /**
      * Every process of a role compiles the same code, and they all begin together, at the start and at a switch. So they inline
-     * less, and keep the branches that they have not seen taken. The latter would cost a busy indexer's tight loops a sixth.
+     * less, and a method leaves out the branches that it has not seen taken only until one is. A limit of 0 would also turn off
+     * the compiler's intrinsics, so that each lambda is allocated by a native call.
      */
     private List<String> compilers(Role role, ClusterOptions cluster) {
         int nodes = Arrays.stream(Role.values()).mapToInt(cluster::count).sum();
@@ -106,8 +107,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                         "-XX:InlineSmallCode=800",
                         "-XX:FreqInlineSize=100",
                         "-XX:MaxInlineLevel=7",
-                        "-XX:PerMethodTrapLimit=0",
-                        "-XX:PerBytecodeTrapLimit=0");
+                        "-XX:PerMethodTrapLimit=1",
+                        "-XX:PerBytecodeTrapLimit=1");
     }
 
     /** ZGC has no pauses, but no huge pages either, which makes an indexer's work a third dearer. See journal/jvm-defaults.md. */
