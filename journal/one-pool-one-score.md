@@ -45,6 +45,6 @@ After a slow second of all copies, a search used to run 1.3 to 1.6 tasks for eac
 
 ## Not built
 
-- **Slots for inverting and merging.** A merge holds its slot for seconds and cannot be interrupted, so searches would wait behind it for longer than the kernel makes them. Delaying a job saves none of its work: only pacing the feeds does.
+- **Slots for inverting and merging.** A merge holds its slot for seconds and cannot be interrupted, so searches would wait behind it for longer than the kernel makes them. Delaying a job saves none of its work: only [pacing the feeds](feed-credit.md) does.
 - **Deadlines in searches.** A queue already drops what has waited 2 s, and cancelling covers the rest.
 - **Shedding by random priority** in place of the window reached 84% of the best goodput.

@@ -1,5 +1,7 @@
 # Pacing feeds
 
+[One credit](feed-credit.md) has since replaced these windows.
+
 **The problem** is [hang-43](bugs/hang-43.md): the log takes writes many times faster than indexers do, and every get and document write waits behind the backlog.
 
 **The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in about 0.15 s of applying, or 1 s of indexing. Past it the writer refuses, and the sender resends.

@@ -1,5 +1,7 @@
 # A surge of feeds waits in front of the log
 
+[One credit](feed-credit.md) has since replaced this limit.
+
 **The problem.** In `feed-flood.json` a price took 2 s to show, though [feeds were paced](pacing-feeds.md). On 16 quiet cores, with three of them idle and the apply threads 52 and 63% busy, it waited behind three things. The first is measured, and the others follow from the rules.
 
 - **The start.** A shard's limit began at 3 s of work, so the flood's first two seconds had prices of 2.2 and 1.9 s.

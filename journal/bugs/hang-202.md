@@ -1,6 +1,6 @@
 # hang-202: resends multiplied an overload
 
-**Fixed** in 0.6.0, as far as the resends and small writes go. [The refused searches](#what-stays-open) are **open.** **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s.
+**Fixed** in 0.6.0, as far as the resends and small writes go. The two causes of [the refused searches](#what-stayed-open) were fixed in 0.7.0, by [one pool](../one-pool-one-score.md) and [one credit](../feed-credit.md). **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s.
 
 | Cause | Fix |
 |---|---|
@@ -61,7 +61,7 @@ The shared room and the turns for a writer's memory have no test of their own.
 
 So the storm has ended, but the first switch's waits and the failed queries are still worse than they were.
 
-## What stays open
+## What stayed open
 
 A model traced the failed queries on a small copy of the scenario: 24 shards, one writer, two indexers, 8,500 writes and 400 queries a second for 50 s. It ran on three cores of an overloaded machine, in a build that printed why each query failed. **The trace was not repeated on 32 cores.**
 
@@ -82,7 +82,7 @@ In two runs, four fifths of the failures were searches refused because "the inde
 Each figure is one run, and the noise would hide a modest gain. The last two rows also have a price: one slow copy would slow every feed, and writes would no longer go before a flood of searches.
 Sending searches to the lagging copy was not tried, since its answers can be minutes old.
 
-**Tests,** both expected to fail:
+**Tests,** which both pass now:
 
 | Test | It passes if |
 |---|---|

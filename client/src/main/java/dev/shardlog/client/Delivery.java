@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.toSet;
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.UsedNames;
@@ -48,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * agree. A node that meets a later version starts again.
  */
 final class Delivery {
+    /** Time for an entry that is sent at the last moment to be logged, on objects too. */
+    private static final Duration LEAST_REST = Duration.ofMillis(450);
+
     private static final ProducerOptions OPTIONS = ProducerOptions.DEFAULT
             .withTimeout(Duration.ofSeconds(2))
             .withBackoff(Duration.ofMillis(10), Duration.ofMillis(100), true);
@@ -421,7 +423,7 @@ final class Delivery {
         /** Such an entry rests for the last quarter of its time or more, so that it ends in a clear refusal and not in doubt. */
         @Override
         public long roomAwaitedNs() {
-            long restNs = Math.max((request.deadlineNs() - startNs) / 4, Append.LONGEST_TURN_WAIT.toNanos() * 9 / 8);
+            long restNs = Math.max((request.deadlineNs() - startNs) / 4, LEAST_REST.toNanos());
             return request.deadlineNs() - loop.nowNs() - restNs;
         }
 

@@ -3,7 +3,6 @@ package dev.shardlog.protocol;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -20,9 +19,6 @@ import java.util.function.Predicate;
 @WireName("writer.append")
 public record Append(byte[] entries, long aliases, UsedNames pending, boolean fromFeeds, List<TurnRequest> turns)
         implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
-    /** How long an entry may wait for its turn before it is {@linkplain Verdict#PACED turned away}. */
-    public static final Duration LONGEST_TURN_WAIT = Duration.ofMillis(400);
-
     /** A request with no more writes than this is a small change, which goes before feeds. */
     public static final int MOST_SMALL_WRITES = 16;
 

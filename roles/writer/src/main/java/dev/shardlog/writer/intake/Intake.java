@@ -76,7 +76,6 @@ public final class Intake {
             throw Failure.invalid("an append with no entries");
         }
         budget.recountIfShort();
-        pacer.observe(entries, append.fromFeeds());
         Reply reply = new Reply(entries.size() + append.turns().size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
         AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.pending());
@@ -89,7 +88,8 @@ public final class Intake {
                 continue;
             }
             OwnedShard shard = shards.get(entry.shard());
-            boolean small = isSmall(append, entry.count());
+            // The window counts a pipeline's unanswered entries, of at least a write each.
+            boolean small = isSmall(append, Math.max(entry.count(), entry.window()));
             if (shard == null) {
                 reply.refuse(place, Verdict.MOVED);
             } else if (append.isBarred()) {
@@ -97,8 +97,6 @@ public final class Intake {
             } else if (shard.line.useTurn(entry)) {
                 reply.measure(place, entry, shard.meter);
                 offer(shard, entry, basis, reply, place, Standing.HAS_TURN, small);
-            } else if (pacer.mustWait(shard, entry)) {
-                holdBack(shard, entry, basis, reply, place);
             } else {
                 reply.measure(place, entry, shard.meter);
                 offer(shard, entry, basis, reply, place, Standing.NEWCOMER, small);
@@ -130,18 +128,6 @@ public final class Intake {
         }
     }
 
-    /** Its wait is not measured, since it says nothing of the backend. */
-    private void holdBack(OwnedShard shard, Entry entry, AliasFence.Basis basis, Reply reply, int place) {
-        pacer.enqueue(shard, entry, (kept, hasRoom) -> {
-            if (shard.phase() == OwnedShard.Phase.CLOSED) {
-                reply.refuse(place, Verdict.MOVED);
-            } else if (!reply.isFinished()) {
-                budget.recountIfShort();
-                offer(shard, kept, basis, reply, place, hasRoom ? Standing.NEWCOMER : Standing.TURNED_AWAY, false);
-            }
-        });
-    }
-
     private void offer(
             OwnedShard shard,
             Entry entry,
@@ -157,7 +143,7 @@ public final class Intake {
         }
         shard.offer(entry, basis, reply, place, refusal);
         if (shard.next() > next && standing != Standing.HAS_TURN) {
-            pacer.noteLogged(shard, entry);
+            pacer.take(shard, entry.count(), small);
         }
     }
 
@@ -169,7 +155,7 @@ public final class Intake {
         if (keys >= keyLimit && entry.producer().isKey()) {
             return Verdict.TOO_MANY_KEYS;
         }
-        if (standing == Standing.TURNED_AWAY || (standing == Standing.NEWCOMER && !pacer.admits(shard, entry))) {
+        if (standing == Standing.TURNED_AWAY || (standing == Standing.NEWCOMER && !pacer.admits(shard, entry, small))) {
             return Verdict.PACED;
         }
         boolean jumpsLine = standing == Standing.NEWCOMER && budget.isShort() && shard.line.hasAhead(small);
@@ -199,8 +185,8 @@ public final class Intake {
         keys = 0;
         for (OwnedShard shard : shards.all()) {
             shard.dropExpired();
-            if (shard.line.size() > 0 && shard.line.expire(loop.nowNs())) {
-                shard.pace.expectFeed();
+            if (shard.line.size() > 0) {
+                shard.line.expire(loop.nowNs());
             }
             ShardLog log = shard.log();
             keys += log == null ? 0 : log.keyCount();

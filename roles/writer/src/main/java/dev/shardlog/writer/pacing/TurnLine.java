@@ -31,6 +31,14 @@ public final class TurnLine {
 
     /** A request that has no answer yet. */
     public record Waiting(TurnRequest request, boolean small, Waiter waiter, int place, long sinceNs) {
+        boolean isHurried() {
+            return !small && request.waitMillis() < TurnRequest.LONGEST_WAIT.toMillis();
+        }
+
+        boolean isNearlyOver(long nowNs) {
+            return isHurried() && 2 * (nowNs - sinceNs) >= request.waitMillis() * 1_000_000L;
+        }
+
         boolean isOver(long nowNs) {
             return nowNs - sinceNs >= Math.min(request.waitMillis() * 1_000_000L, TurnRequest.LONGEST_WAIT.toNanos());
         }
@@ -49,16 +57,11 @@ public final class TurnLine {
 
     private boolean hurriedIsNext;
     private long lastNumber;
-    private long promisedWrites;
     private long promisedBytes;
 
     /** How many places and turns it remembers. */
     public int size() {
         return tickets.size() + turns.size();
-    }
-
-    long promisedWrites() {
-        return promisedWrites;
     }
 
     public long promisedBytes() {
@@ -90,7 +93,7 @@ public final class TurnLine {
             earlier.waiter().refuse(earlier.place(), Verdict.OVERLOADED);
         }
         (waiting.small() ? changes : feeds).put(number, waiting);
-        if (!waiting.small() && waiting.request().waitMillis() < TurnRequest.LONGEST_WAIT.toMillis()) {
+        if (waiting.isHurried()) {
             hurried.add(number);
         }
     }
@@ -148,14 +151,11 @@ public final class TurnLine {
 
     private void count(@Nullable Turn turn, int sign) {
         if (turn != null && turn.keepsRoom()) {
-            promisedWrites += sign * turn.writes();
             promisedBytes += sign * turn.bytes();
         }
     }
 
-    /** Returns whether someone has waited in vain. */
-    public boolean expire(long nowNs) {
-        int before = changes.size() + feeds.size();
+    public void expire(long nowNs) {
         refuse(waiting -> waiting.isOver(nowNs), Verdict.PACED);
         hurried.retainAll(feeds.keySet());
         tickets.values().removeIf(ticket -> nowNs - ticket.askedNs() > RIGHT_KEPT_NS);
@@ -167,7 +167,6 @@ public final class TurnLine {
             return new Turn(turn.writes(), turn.bytes(), turn.givenNs(), false);
         });
         turns.values().removeIf(turn -> nowNs - turn.givenNs() > RIGHT_KEPT_NS);
-        return changes.size() + feeds.size() < before;
     }
 
     public void close() {

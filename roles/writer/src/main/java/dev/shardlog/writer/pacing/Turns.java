@@ -30,10 +30,10 @@ public final class Turns {
     private final FeedPacer pacer;
     private final Trigger serve;
 
-    /** The one that was served longest ago is first, since those of a partition share its room. */
+    /** The one that was served longest ago is first, since those of a partition share its credit. */
     private final SequencedSet<OwnedShard> waitedFor = new LinkedHashSet<>();
 
-    private final Set<BacklogRoom> oldestIsNext = new HashSet<>();
+    private final Set<FeedCredit> oldestIsNext = new HashSet<>();
 
     public Turns(Loop loop, OwnedShards shards, WriteBudget budget, FeedPacer pacer) {
         this.loop = loop;
@@ -58,13 +58,13 @@ public final class Turns {
 
     private void serveAll() {
         budget.recountIfShort();
-        Map<BacklogRoom, ArrayDeque<OwnedShard>> rivals = new LinkedHashMap<>();
+        Map<FeedCredit, ArrayDeque<OwnedShard>> rivals = new LinkedHashMap<>();
         for (OwnedShard shard : waitedFor) {
             boolean served = true;
             while (served && shard.line.hasAhead(true)) {
                 served = serveOne(shard, false);
             }
-            rivals.computeIfAbsent(shard.room, room -> new ArrayDeque<>()).addLast(shard);
+            rivals.computeIfAbsent(shard.credit, credit -> new ArrayDeque<>()).addLast(shard);
         }
         rivals.forEach(this::serveFeeds);
         waitedFor.removeIf(shard -> !shard.line.hasAhead(false));
@@ -75,13 +75,13 @@ public final class Turns {
     }
 
     /** Every other turn goes to the shard with the oldest writes, so a hot one keeps up. The rest go round, so none starves. */
-    private void serveFeeds(BacklogRoom room, ArrayDeque<OwnedShard> round) {
+    private void serveFeeds(FeedCredit credit, ArrayDeque<OwnedShard> round) {
         while (!round.isEmpty()) {
-            if (oldestIsNext.contains(room)
+            if (oldestIsNext.contains(credit)
                     && serveOne(
                             Collections.min(round, Comparator.comparingLong(shard -> shard.line.firstFeedSinceNs())),
                             false)) {
-                oldestIsNext.remove(room);
+                oldestIsNext.remove(credit);
             }
             while (!round.isEmpty() && !serveOne(round.getFirst(), false)) {
                 round.removeFirst();
@@ -90,7 +90,7 @@ public final class Turns {
             if (served != null) {
                 round.addLast(served);
                 waitedFor.addLast(served);
-                oldestIsNext.add(room);
+                oldestIsNext.add(credit);
             }
         }
     }

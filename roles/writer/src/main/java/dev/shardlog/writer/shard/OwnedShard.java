@@ -14,10 +14,8 @@ import dev.shardlog.writer.intake.Reply;
 import dev.shardlog.writer.intake.TableBudget;
 import dev.shardlog.writer.intake.WriteBudget;
 import dev.shardlog.writer.names.AliasFence;
-import dev.shardlog.writer.pacing.BacklogRoom;
+import dev.shardlog.writer.pacing.FeedCredit;
 import dev.shardlog.writer.pacing.ReleaseTimes;
-import dev.shardlog.writer.pacing.ShardPace;
-import dev.shardlog.writer.pacing.SurgeQueue;
 import dev.shardlog.writer.pacing.TurnLine;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +43,11 @@ public final class OwnedShard {
     public final int number;
     public final int epoch;
     public final StallTimer progress;
-    public final ShardPace pace = new ShardPace();
     public final TurnLine line = new TurnLine();
     public final ReleaseTimes releases = new ReleaseTimes();
 
-    /** That of its partition, if it has one. */
-    public @Nullable SurgeQueue surge;
-
-    /** Shared with the others of its partition. */
-    public BacklogRoom room = new BacklogRoom();
+    /** Shared with the others of its partition, from the pacer's next poll. */
+    public FeedCredit credit = new FeedCredit(0);
 
     public long gainedNs;
 

@@ -1,0 +1,39 @@
+# One credit for a partition's feeds
+
+**Problem.** Two pacers followed different copies: a [surge limit](surges.md) the slower, and [each shard's windows](pacing-feeds.md) the faster.
+
+- The windows gave feeds all of the faster copy's speed and aimed at 2.5 s of lag, so the other passed 3 s and took no searches ([hang-202](bugs/hang-202.md)).
+- A window was a share of the rate that it had been given, so a slow round trip shrank it for good ([hang-660](bugs/hang-660.md)).
+- A burst was paced after 1.5 s of lag, or at 1.5 times the usual load. On a day with such bursts a write waited 8.6 s.
+
+**The choice** is a rate for each writer and partition: the copies' speed, plus the backlog's distance from its aim, spread over half a second. The speed is what a copy applied, divided by the share of reports that found it busy.
+A rate needs no allowance for the time that a write spends in the log or on its way. It stays between half and one and a half times the speed.
+The writer no longer holds entries, and no longer guesses which senders are feeds: their appends say so.
+
+**Bursts and floods cannot be told apart at their start,** and a price waits behind either. So the tolerated backlog is 2.5 s of work, but on a partition with a steady load at most 20 s of that load.
+
+| Usual load, of the copies' speed | Tolerated | A flood keeps |
+|---|---|---|
+| None | 2.5 s of work | 1.2 s |
+| 2% | 0.6 s | 40 ms |
+| An eighth or more | 2.5 s | 0.16 to 1.2 s |
+
+So a large burst on a lightly loaded partition is still paced, at its copies' full speed. Tolerating 2.5 s there would hold every price and get for that long whenever a reload begins.
+
+## What failed
+
+These were tried in `FeedPacingTest`, whose copies differ in speed by about two, and against the model copies of `FeedCreditTest`.
+
+| Tried | Result |
+|---|---|
+| Learning the usual load from all that was taken while the backlog was short | A flood's first writes doubled it before any report showed them. At most four times the usual now counts |
+| Stopping feeds while either copy's buffer of text is full | Feeds got under half of the slower copy's speed. A full buffer shows in that copy's applying anyway |
+| One threshold, 0.6 of the best speed, for leaving a copy out | A copy near it went in and out, and neither caught up nor was left alone. It is now followed down to a third |
+| Counting unapplied writes in the backlog of text too | Both stages cut the rate for one backlog |
+| 85% of a lagging copy's speed while another is fresh | After 150 s it still lagged, and bulks got 429 all the same |
+| Half of its speed, with no exception | It caught up, but bulks got 429 meanwhile. So one that has waited half its time may use half of the small changes' reserve, while some copy is fresh |
+
+## Not built
+
+- **Speed for each second of CPU,** reported by the copies. On a starved host it overstates what a copy can do.
+- **Credit by index,** which [hang-304](bugs/hang-304.md)'s 429s need. Reports carry one position for a shard.

@@ -1,0 +1,238 @@
+package dev.shardlog.writer.pacing;
+
+import dev.shardlog.reader.AskProgress.Progress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How many writes one writer lets feeds add to one partition. See journal/feed-credit.md.
+ *
+ * <pre>
+ * free      a backlog is a burst, which the copies work off
+ * limited   one grew too large. Credit comes at the copies' speed, less what drains the backlog, until feeds leave it unused
+ * </pre>
+ *
+ * <p>It follows the slower of two copies, and the median of more. A price or a get waits behind the backlog, so a partition with a
+ * steady load also bounds that by seconds of this load: a light one is kept fresh, and a heavy one gets all of its copies' speed.
+ */
+public final class FeedCredit {
+    /** A copy with less of the best one's speed has a fault, and begins no limit. Its speed varies, so it is followed further down. */
+    private static final double SHARE_TO_BEGIN = 0.6;
+
+    private static final double SHARE_TO_FOLLOW = 0.33;
+
+    /** A burst may leave so many seconds of the usual load, and a flood keep so many. */
+    private static final double TOLERATED_USUAL_S = 20;
+
+    private static final double AIM_USUAL_S = 1.25;
+
+    /** Added to the usual load of a whole partition, which may be next to none. */
+    private static final double LEAST_USUAL_PER_S = 100;
+
+    /** A flood must not become usual before its backlog shows. */
+    private static final double MOST_LEARNT_TIMES = 4;
+
+    private static final double USUAL_MEMORY_S = 10;
+    private static final double STEADY_AFTER_S = 5;
+    private static final double STEADY_OUTLASTS_S = 30;
+
+    private static final double LEAST_PER_S = 20;
+
+    /** So much of the rate can be saved up for feeds, and so much of the speed for small changes. */
+    private static final double SAVED_S = 0.04;
+
+    private static final double RESERVE_S = 1.5;
+
+    /** Feeds that go without credit for less than this are only being evened out. */
+    private static final double NOTABLE_S = 0.25;
+
+    /** A feed that was refused is back within this time. Once all is searchable, a quarter of it is enough. */
+    private static final double CALM_S = 2;
+
+    private final Map<String, Copy> copies = new TreeMap<>();
+    private List<Copy> sound = List.of();
+    private double share = 1;
+    private boolean limited;
+    private boolean followsIndexing;
+    private boolean hasFreshCopy;
+    private double rate;
+    private double speed;
+    private double credit;
+    private double reserve;
+    private double usualPerS;
+    private double steadyS;
+    private long taken;
+    private double room;
+    private long updatedNs;
+    private long refilledNs;
+    private long writtenNs;
+    private long fullNs;
+    private long neededNs;
+
+    public FeedCredit(long nowNs) {
+        updatedNs = nowNs;
+        writtenNs = nowNs;
+    }
+
+    boolean isLimited() {
+        return limited;
+    }
+
+    /** Whether feeds have lately had to wait. A limit also lasts while a large backlog does. */
+    boolean slowsFeeds(long nowNs) {
+        return limited && seconds(nowNs - neededNs) < CALM_S;
+    }
+
+    /** Whether an entry of any size may be logged now. */
+    boolean admits(boolean small, long nowNs) {
+        if (!limited) {
+            return true;
+        }
+        refill(nowNs);
+        if (credit <= 0 && seconds(nowNs - fullNs) > NOTABLE_S) {
+            neededNs = nowNs;
+        }
+        return credit > 0 || (small && reserve > 0);
+    }
+
+    /** Whether a feed that would soon be refused may pass as a small change does. Letting one copy fall behind is the lesser harm. */
+    boolean sparesFeeds() {
+        return hasFreshCopy && reserve > RESERVE_S * speed / 2;
+    }
+
+    /** Counts writes that are logged, or have a turn. Feeds make up for small changes, but not for ever. */
+    void take(int writes, boolean small) {
+        taken += writes;
+        room -= writes;
+        if (limited) {
+            reserve -= small && credit <= 0 ? writes : 0;
+            credit -= small && credit < -rate * NOTABLE_S ? 0 : writes;
+        }
+    }
+
+    private void refill(long nowNs) {
+        double stepS = seconds(nowNs - refilledNs);
+        refilledNs = nowNs;
+        reserve = Math.min(RESERVE_S * speed, reserve + speed * stepS);
+        credit += rate * stepS;
+        if (credit >= SAVED_S * rate) {
+            credit = SAVED_S * rate;
+            fullNs = rate > 0 ? nowNs : fullNs;
+        }
+    }
+
+    /** Whether the copies should be asked again very soon. In one period the log can take what they need seconds for. */
+    boolean needsNews() {
+        return limited || room < 0;
+    }
+
+    /** Whether there is nothing to ask the copies until a shard gets another write. */
+    boolean isIdle(Map<Integer, Long> tails) {
+        return !limited && !copies.isEmpty() && copies.values().stream().allMatch(copy -> copy.hasReached(tails));
+    }
+
+    /** @param ownedShare this writer's share of the partition's shards */
+    void assign(Collection<String> replicas, double ownedShare) {
+        copies.keySet().retainAll(replicas);
+        usualPerS *= ownedShare / share;
+        share = ownedShare;
+    }
+
+    /** @param tails by shard, the end of the released writes when the indexer was asked */
+    void hear(String indexer, List<Progress> shards, Map<Integer, Long> tails, long nowNs) {
+        copies.computeIfAbsent(indexer, name -> new Copy(nowNs)).hear(shards, tails, nowNs);
+        update(nowNs);
+    }
+
+    /** Call it a few times a second, or copies that have fallen silent are never left out. */
+    void update(long nowNs) {
+        refill(nowNs);
+        sound = copies.values().stream().filter(copy -> copy.isSound(nowNs)).toList();
+        if (sound.isEmpty()) {
+            limited = false;
+            // With no writes the copies are not asked, so the next ones may be a flood's first.
+            room = copies.isEmpty() || taken > 0 ? Double.POSITIVE_INFINITY : 0;
+            learn(false, nowNs);
+            return;
+        }
+        List<Copy> appliers = serving(copy -> copy.applying);
+        List<Copy> indexers = serving(copy -> copy.indexing);
+        double usual = usual();
+        double backlog = -slower(appliers, copy -> -copy.applying.backlog());
+        room = Math.min(slower(appliers, copy -> copy.applying.room()), TOLERATED_USUAL_S * usual - backlog);
+        boolean textFloods = slower(indexers, copy -> copy.indexing.isFlooded() ? 0 : 1) == 0;
+        // One full buffer stops only that copy, which its applying then shows.
+        boolean full = slower(indexers, copy -> copy.isShortOfRoom ? 1 : 0) == 1;
+        boolean floods = textFloods
+                || full
+                || backlog > TOLERATED_USUAL_S * usual
+                || slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0;
+        speed = Math.max(LEAST_PER_S, slower(appliers, copy -> copy.applying.bestSpeed()));
+        judge(floods, nowNs);
+        followsIndexing = limited && (followsIndexing || textFloods || full);
+        rate = slower(appliers, copy -> copy.applying.rate(AIM_USUAL_S * usual));
+        hasFreshCopy = !full && appliers.stream().anyMatch(copy -> copy.applying.isWithinAim(AIM_USUAL_S * usual));
+        if (followsIndexing) {
+            rate = Math.min(
+                    rate,
+                    slower(
+                            indexers,
+                            copy -> copy.hasTextBacklog ? copy.indexing.rate(Double.MAX_VALUE) : Double.MAX_VALUE));
+        }
+        rate = full ? 0 : Math.max(LEAST_PER_S, rate);
+        learn(!limited, nowNs);
+    }
+
+    private void judge(boolean floods, long nowNs) {
+        if (floods && !limited) {
+            credit = 0;
+            reserve = RESERVE_S * speed;
+            fullNs = nowNs;
+            neededNs = nowNs;
+        }
+        boolean idle = sound.stream().allMatch(Copy::hasNoBacklog);
+        limited = floods || (limited && seconds(nowNs - neededNs) < (idle ? CALM_S / 4 : CALM_S));
+    }
+
+    /** In writes a second. It is infinite with no steady load, since nobody then waits behind a backlog. */
+    private double usual() {
+        return steadyS < STEADY_AFTER_S ? Double.POSITIVE_INFINITY : usualPerS + share * LEAST_USUAL_PER_S;
+    }
+
+    /** @param prompt whether the copies keep up with what was taken, so that it may count as usual */
+    private void learn(boolean prompt, long nowNs) {
+        double stepS = seconds(nowNs - updatedNs);
+        writtenNs = taken > 0 ? nowNs : writtenNs;
+        double silentS = seconds(nowNs - writtenNs);
+        if (prompt || silentS > STEADY_OUTLASTS_S) {
+            double learnt = stepS == 0 ? 0 : Math.min((double) taken, MOST_LEARNT_TIMES * usual() * stepS);
+            usualPerS = usualPerS * StrictMath.exp(-stepS / USUAL_MEMORY_S) + learnt / USUAL_MEMORY_S;
+            steadyS = silentS > STEADY_OUTLASTS_S ? 0 : steadyS + (silentS < 1 ? stepS : 0);
+        }
+        taken = 0;
+        updatedNs = nowNs;
+    }
+
+    private List<Copy> serving(Function<Copy, Stage> stage) {
+        double best = sound.stream()
+                .mapToDouble(copy -> stage.apply(copy).usualSpeed())
+                .max()
+                .orElse(0);
+        return sound.stream()
+                .filter(copy -> stage.apply(copy).usualSpeed() >= (limited ? SHARE_TO_FOLLOW : SHARE_TO_BEGIN) * best)
+                .toList();
+    }
+
+    /** The median, and of two in the middle the lower. */
+    private static double slower(List<Copy> copies, ToDoubleFunction<Copy> figure) {
+        return copies.stream().mapToDouble(figure).sorted().toArray()[(copies.size() - 1) / 2];
+    }
+
+    private static double seconds(long ns) {
+        return (double) ns / 1e9;
+    }
+}
