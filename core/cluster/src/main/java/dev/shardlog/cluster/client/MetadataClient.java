@@ -176,7 +176,7 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public CompletableFuture<ClusterState> confirmed() {
-        return reads.race(askLeader()).thenCompose(this::handOver);
+        return reads.confirm(this::askLeader, syncRound::request).thenCompose(this::handOver);
     }
 
     @Override
@@ -375,6 +375,7 @@ public final class MetadataClient implements Metadata {
             return;
         }
         nextSync = null;
+        reads.close();
         syncRounds++;
         long known = state().version();
         long since = feed.since();
