@@ -1,6 +1,6 @@
 # wrong-1191: after an accepted loss, a lost write's position can hold a write that was never acknowledged
 
-**Open, and no fix is known.** **Found by** seed 2,000,000,014 of the simulator at 359d7b09, whose events other changes had moved. Not tried on real processes. The rebuild's code is that of 0.6.0.
+**Open, but narrowed.** No whole fix is known. **Found by** seed 2,000,000,014 of the simulator at 359d7b09, whose events other changes had moved. Not tried on real processes. The rebuild's code is that of 0.6.0.
 
 **How it showed.** A writer was deposed unheard while it cut a shard to objects, and stored three writes there under a link that lost. Its heir stayed on brokers, and acknowledged the resends at those positions.
 Then every broker's disk and the metadata were lost, before the archive had the takeover. After `recover --accept-loss` the positions held the deposed writer's copies, with other timestamps, where there should be a gap.
@@ -8,6 +8,10 @@ Then every broker's disk and the metadata were lost, before the archive had the 
 **Cause.** A rebuild takes the highest epoch that it finds, and nothing of the heir's was left.
 
 **Why no fix.** Had the link won, the same three writes would have been acknowledged, and the bucket, the archive and the wiped disks would hold the same bytes. Dropping them would lose acknowledged writes in that history.
-A surviving witness can show that a later epoch wrote, but its note does not say where that epoch began. Adding that to the notes would narrow the bug, and was not built.
 
-**Test.** `ChainRebuildTest.aLostWritesPositionIsNotFilledFromACutWhoseLinkLost` is expected to fail.
+**Narrowed.** A note now says where its epoch began, and a rebuild first asks the witnesses. If one knows of a write in a later epoch than any that is found, all from that epoch's start on is dropped.
+What remains needs every witness of the heir's writes to be gone, old or silent for that poll too: the heir's disk, and those of most members or the stand-ins. Notes of 0.6.0 name no start.
+
+A start counts only once its epoch has a durable write, since an announced segment is noted before its start is certain. It is ignored if that epoch or a later one is found, whose own origin then decides.
+
+**Tests.** `DeposedCutTest` has the whole story on a simulated cluster, and fails without the note. `ChainRebuildTest.aLostWritesPositionIsNotFilledFromACutWhoseLinkLost` has no witness, and is expected to fail.

@@ -166,7 +166,7 @@ final class ChainRebuild {
             Origin origin = new Origin(open.id(), 0, open.openingLength(), open.start(), epoch, List.of());
             recent.put(open.id(), new FoundSegment(segments.getLast(), origin, 0));
         }
-        List<Segment> joined = EpochJoin.of(List.copyOf(recent.values()));
+        List<Segment> joined = EpochJoin.of(belowWitnessedEpoch(List.copyOf(recent.values())));
         if (open != null) {
             Segment last = segments.removeLast();
             if (!joined.getFirst().id().equals(open.id())) {
@@ -179,6 +179,20 @@ final class ChainRebuild {
         }
         requireAllSeen(segments.isEmpty() ? null : segments.getLast());
         return afterCleanup(segments);
+    }
+
+    /** If nothing is left of the last owner, the rest may hold what a deposed one stored under a link that lost. */
+    private List<FoundSegment> belowWitnessedEpoch(List<FoundSegment> found) {
+        EpochStart lost = scope.witnessed();
+        if (found.stream().anyMatch(each -> each.segment().id().epoch() >= lost.epoch())) {
+            return found;
+        }
+        Segment open = chain.open();
+        long end = open == null ? lost.position() : Math.max(open.start(), lost.position());
+        return found.stream()
+                .filter(each -> each.start() <= end)
+                .map(each -> new FoundSegment(each.segment().endingAt(end), each.origin(), each.timestamp()))
+                .toList();
     }
 
     /** A known segment where most of it is now, and no longer than it is there. */

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
  * @param isCovered whether their surveys see what was stored in a place. The lost history may have added backends and brokers
  * @param indexed the position from which new replicas read the shard; {@link Long#MAX_VALUE} if it has no indexers
  * @param consumed the least position of its other consumers; {@link Long#MAX_VALUE} if it has none
+ * @param witnessed the latest epoch that a witness knows to have written
  */
 public record RebuildScope(
         int shard,
@@ -18,4 +19,5 @@ public record RebuildScope(
         Predicate<Destination> isCovered,
         Duration retention,
         long indexed,
-        long consumed) {}
+        long consumed,
+        EpochStart witnessed) {}

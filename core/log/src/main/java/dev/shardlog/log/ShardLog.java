@@ -254,7 +254,7 @@ public final class ShardLog {
             if (canCut() && current().equals(old) && old.durableUntil() == start) {
                 state.abandonRoll();
                 OpenSegment next = new OpenSegment(segment, bytes, loop.nowNs());
-                carryPending(next);
+                queue.carryPending(next);
                 cutTo(next);
             }
         });
@@ -307,20 +307,12 @@ public final class ShardLog {
         for (byte[] piece : opening) {
             opened.append(1, openingBatch(origin, piece));
         }
-        carryPending(opened);
+        queue.carryPending(opened);
         return opened;
     }
 
     private byte[] openingBatch(Origin origin, byte[] piece) {
         return Batch.encode(owner.rules(), stamped, -1, origin.encode(), piece, List.of());
-    }
-
-    private void carryPending(OpenSegment into) {
-        for (Batch batch : queue.pending()) {
-            if (batch.position() >= into.segment.start()) {
-                into.carry(batch);
-            }
-        }
     }
 
     private Segment.End end(long length, long bytes) {
@@ -425,6 +417,11 @@ public final class ShardLog {
 
     public int epoch() {
         return epoch;
+    }
+
+    /** The first position of this epoch. */
+    public long start() {
+        return beginning.start();
     }
 
     public boolean isWritable() {

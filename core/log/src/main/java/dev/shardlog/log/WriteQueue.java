@@ -61,6 +61,15 @@ final class WriteQueue {
         }
     }
 
+    /** Gives a new segment the pending batches from its start on. */
+    void carryPending(OpenSegment into) {
+        for (Batch batch : pending) {
+            if (batch.position() >= into.segment.start()) {
+                into.carry(batch);
+            }
+        }
+    }
+
     /** Sends those who wait to the next owner. */
     void abandon() {
         unreleased.forEach(receipt -> receipt.tell(Verdict.MOVED));

@@ -18,11 +18,12 @@ class ChainRebuildTest extends ShardInMemory {
     private boolean knowsAllPlaces = true;
     private long indexed = Long.MAX_VALUE;
     private long consumed = Long.MAX_VALUE;
+    private EpochStart witnessed = EpochStart.UNKNOWN;
 
     private void recover(Chain from, boolean acceptsLoss) {
         chain = from.recovering(chain.epoch() + 1000, 1000, acceptsLoss).nextEpoch();
         RebuildScope scope =
-                new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed);
+                new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed, witnessed);
         resume(world.await(takeover().rebuild(scope)));
     }
 
@@ -149,6 +150,30 @@ class ChainRebuildTest extends ShardInMemory {
     @Test
     @KnownBug(id = "wrong-1191", failsWith = "the lost write's position")
     void aLostWritesPositionIsNotFilledFromACutWhoseLinkLost() {
+        loseTheHeirOfADeposedCut();
+        recover(archived, true);
+        assertThat(chain.gapAt(1)).as("the lost write's position").isNotNull();
+    }
+
+    @Test
+    void aWitnessOfTheHeirKeepsADeposedOwnersCopiesOutOfTheLog() {
+        witnessed = loseTheHeirOfADeposedCut();
+        recover(archived, true);
+        assertThat(chain.gaps()).containsExactly(new Gap(1, 1 + Gap.AFTER_RECOVERY));
+    }
+
+    @Test
+    void aWitnessOfAnEpochThatIsFoundDropsNothing() {
+        write();
+        takeOver();
+        witnessed = new EpochStart(log.epoch(), log.start());
+        write();
+        recover(archived, false);
+        assertThat(write()).isEqualTo(2);
+    }
+
+    /** Gives where the heir began. */
+    private EpochStart loseTheHeirOfADeposedCut() {
         write();
         ShardLog deposed = log;
         deposed.cut(HERE);
@@ -162,9 +187,7 @@ class ChainRebuildTest extends ShardInMemory {
         segments.get(archived.open().id()).blocks.removeIf(block -> block.offset() > 1);
         segments.remove(heirs);
         assertThat(segments).containsKey(unlinked);
-
-        recover(archived, true);
-        assertThat(chain.gapAt(1)).as("the lost write's position").isNotNull();
+        return new EpochStart(heirs.epoch(), 1);
     }
 
     @Test

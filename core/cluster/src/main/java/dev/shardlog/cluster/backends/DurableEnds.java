@@ -1,5 +1,9 @@
 package dev.shardlog.cluster.backends;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.shardlog.log.EpochStart;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,40 +21,70 @@ import java.util.stream.IntStream;
  * the {@link NoteAudit} has settled them.
  *
  * <pre>
- * 0       4       8          16
- * | shard | epoch | position |     for each end
+ * 0        4       8          16
+ * | shard  | epoch | position |     for each end
+ * | ~shard | epoch | start    |     after each latest end. Notes from before 0.7.0 have none
  * </pre>
  */
 public final class DurableEnds {
-    /** The owner of this epoch has heard from the backend that all below the position is durable. */
-    public record End(int epoch, long position) {
+    /**
+     * The owner of this epoch has heard from the backend that all below the position is durable.
+     *
+     * @param start the epoch's first position, or {@link #NO_START}
+     */
+    public record End(int epoch, long position, long start) {
         public static final End NONE = new End(0, 0);
         public static final Comparator<End> ORDER =
                 Comparator.comparingInt(End::epoch).thenComparingLong(End::position);
+
+        public End(int epoch, long position) {
+            this(epoch, position, NO_START);
+        }
+
+        /** An epoch's start is certain only once it has a write. */
+        public EpochStart certainStart() {
+            return position > start ? new EpochStart(epoch, start) : EpochStart.UNKNOWN;
+        }
     }
 
+    private static final long NO_START = Long.MAX_VALUE;
     private static final int ENTRY_BYTES = 16;
 
     /** For one shard. Only a node that is cut off from the metadata gathers more than one. */
     private static final int MAX_EARLIER = 8;
 
-    private final NavigableMap<Integer, End> ends = new TreeMap<>();
+    /** The latest, by shard. */
+    private @Nullable End[] ends = new End[0];
+
+    private int count;
 
     /** By shard, the position of each epoch. */
     private final NavigableMap<Integer, NavigableMap<Integer, Long>> earlier = new TreeMap<>();
 
     public End of(int shard) {
-        return ends.getOrDefault(shard, End.NONE);
+        return requireNonNullElse(latest(shard), End.NONE);
+    }
+
+    private @Nullable End latest(int shard) {
+        return shard < ends.length ? ends[shard] : null;
     }
 
     public void raise(int shard, End end) {
-        End known = ends.getOrDefault(shard, end);
-        boolean isLater = End.ORDER.compare(end, known) >= 0;
-        if (isLater) {
-            ends.put(shard, end);
-        }
-        if (end.epoch() != known.epoch()) {
-            keepEarlier(shard, isLater ? known : end);
+        End known = latest(shard);
+        if (known == null) {
+            if (shard >= ends.length) {
+                ends = Arrays.copyOf(ends, Math.max(shard + 1, 2 * ends.length));
+            }
+            ends[shard] = end;
+            count++;
+        } else if (end.epoch() == known.epoch()) {
+            ends[shard] = new End(
+                    end.epoch(), Math.max(end.position(), known.position()), Math.min(end.start(), known.start()));
+        } else if (end.epoch() > known.epoch()) {
+            ends[shard] = end;
+            keepEarlier(shard, known);
+        } else {
+            keepEarlier(shard, end);
         }
     }
 
@@ -68,7 +102,7 @@ public final class DurableEnds {
         List<End> all = new ArrayList<>();
         earlier.getOrDefault(shard, Collections.emptyNavigableMap())
                 .forEach((epoch, position) -> all.add(new End(epoch, position)));
-        Optional.ofNullable(ends.get(shard)).ifPresent(all::add);
+        Optional.ofNullable(latest(shard)).ifPresent(all::add);
         return all;
     }
 
@@ -82,10 +116,11 @@ public final class DurableEnds {
 
     /** Whether this can stand in for the other, which was encoded before or after it. */
     boolean isAsNewAs(DurableEnds other) {
-        return ends.equals(other.ends)
-                ? earlierCount() >= other.earlierCount()
-                : other.ends.entrySet().stream()
-                        .allMatch(theirs -> End.ORDER.compare(of(theirs.getKey()), theirs.getValue()) >= 0);
+        return covers(other) && (!other.covers(this) || earlierCount() >= other.earlierCount());
+    }
+
+    private boolean covers(DurableEnds other) {
+        return IntStream.range(0, other.ends.length).allMatch(shard -> End.ORDER.compare(of(shard), other.of(shard)) >= 0);
     }
 
     private int earlierCount() {
@@ -97,7 +132,14 @@ public final class DurableEnds {
     /** Takes in what {@link #encode} gave, and returns itself. */
     public DurableEnds raise(byte[] encoded) {
         for (ByteBuffer in = ByteBuffer.wrap(encoded); in.remaining() >= ENTRY_BYTES; ) {
-            raise(in.getInt(), new End(in.getInt(), in.getLong()));
+            int shard = in.getInt();
+            int epoch = in.getInt();
+            long position = in.getLong();
+            if (shard >= 0) {
+                raise(shard, new End(epoch, position));
+            } else if (of(~shard).epoch() == epoch) {
+                raise(~shard, new End(epoch, 0, position));
+            }
         }
         return this;
     }
@@ -109,16 +151,32 @@ public final class DurableEnds {
     }
 
     KnownEnds positions() {
-        return new KnownEnds(IntStream.range(0, ends.isEmpty() ? 0 : ends.lastKey() + 1)
+        int last = IntStream.range(0, ends.length).filter(shard -> ends[shard] != null).max().orElse(-1);
+        return new KnownEnds(IntStream.rangeClosed(0, last)
                 .mapToObj(shard -> of(shard).position())
                 .toList());
     }
 
     public byte[] encode() {
-        ByteBuffer out = ByteBuffer.allocate(ENTRY_BYTES * (ends.size() + earlierCount()));
+        ByteBuffer out = ByteBuffer.allocate(ENTRY_BYTES * (2 * count + earlierCount()));
         earlier.forEach((shard, kept) -> kept.forEach(
                 (epoch, position) -> out.putInt(shard).putInt(epoch).putLong(position)));
-        ends.forEach((shard, end) -> out.putInt(shard).putInt(end.epoch()).putLong(end.position()));
+        for (int shard = 0; shard < ends.length; shard++) {
+            End end = ends[shard];
+            if (end != null) {
+                put(out, shard, end);
+            }
+        }
         return out.array();
+    }
+
+    /** Room to {@link #put} the ends of so many shards. */
+    public static ByteBuffer noteFor(int shards) {
+        return ByteBuffer.allocate(2 * ENTRY_BYTES * shards);
+    }
+
+    public static void put(ByteBuffer note, int shard, End end) {
+        note.putInt(shard).putInt(end.epoch()).putLong(end.position());
+        note.putInt(~shard).putInt(end.epoch()).putLong(end.start());
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.log.EpochStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +71,30 @@ class WitnessFilesTest {
             assertThatThrownBy(() -> next.store(torn)).isInstanceOf(RuntimeException.class);
             assertThat(WitnessFiles.positionsOn(disk).of(0)).isGreaterThanOrEqualTo(7);
         }
+    }
+
+    @Test
+    void theLatestEpochsStartOutlastsAPowerLossAndLateNotes() throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        DurableEnds ends = new DurableEnds();
+        ends.raise(0, new DurableEnds.End(2, 7, 5));
+        ends.raise(1, new DurableEnds.End(2, 5, 5));
+        ByteBuffer late = DurableEnds.noteFor(1);
+        DurableEnds.put(late, 0, new DurableEnds.End(1, 9, 0));
+        loaded(disk).store(ends.raise(late.array()).encode());
+        disk.losePower();
+
+        DurableEnds kept = new WitnessFiles(disk).load();
+        assertThat(kept.of(0).certainStart()).isEqualTo(new EpochStart(2, 5));
+        assertThat(kept.of(1).certainStart()).isEqualTo(EpochStart.UNKNOWN);
+    }
+
+    @Test
+    void aNoteOfAnEarlierReleaseNamesNoStart() {
+        byte[] old = ByteBuffer.allocate(16).putInt(3).putInt(2).putLong(7).array();
+        DurableEnds.End end = new DurableEnds().raise(old).of(3);
+        assertThat(end).isEqualTo(new DurableEnds.End(2, 7));
+        assertThat(end.certainStart()).isEqualTo(EpochStart.UNKNOWN);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.writer.takeover;
 
+import dev.shardlog.log.EpochStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ChainCommand;
@@ -131,7 +132,7 @@ public final class Takeovers {
                             Takeover takeover =
                                     new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
                             return chain.isRebuilding()
-                                    ? takeover.rebuild(scopeOf(state, owned.number))
+                                    ? witnesses.lastStart(owned.number).thenCompose(start -> takeover.rebuild(scopeOf(state, owned.number, start)))
                                     : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);
                         })
                         .thenCompose(found -> chain.acceptsLoss()
@@ -160,7 +161,7 @@ public final class Takeovers {
     }
 
     /** Any object-log service finds what another has stored, but each broker has to be asked, also one whose join the metadata lacks. */
-    private static RebuildScope scopeOf(ClusterState state, int shard) {
+    private static RebuildScope scopeOf(ClusterState state, int shard, EpochStart witnessed) {
         List<String> unheard = state.settings().expected(Role.BROKER).stream()
                 .filter(name -> !state.members().containsKey(name))
                 .toList();
@@ -176,7 +177,8 @@ public final class Takeovers {
                                         .allMatch(holder -> state.members().containsKey(holder.name()))),
                 Duration.ofMillis(state.settings().retentionMillis()),
                 SnapshotPointers.leastPositionOf(state, shard),
-                state.consumed(shard));
+                state.consumed(shard),
+ witnessed);
     }
 
     /** Many shards that have been stuck for long share a rate of attempts. */

@@ -1,5 +1,6 @@
 package dev.shardlog.writer.takeover;
 
+import dev.shardlog.log.EpochStart;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -62,6 +63,14 @@ public final class WitnessPoll {
     /** Asks as a takeover begins, so that a slow witness has the time of the seal too. */
     void askAhead(int shard) {
         loop.detach(hear(shard, false));
+    }
+
+    /** Where the latest epoch began that a witness knows to have written. A rebuild goes on without those that are silent. */
+    CompletableFuture<EpochStart> lastStart(int shard) {
+        return hear(shard, true).handle((done, tooFew) -> {
+            Word word = furthest.get(shard);
+            return word == null ? EpochStart.UNKNOWN : word.end().certainStart();
+        });
     }
 
     /** Throws what the shard waits for, if a witness that was heard knows of position {@code end}. */

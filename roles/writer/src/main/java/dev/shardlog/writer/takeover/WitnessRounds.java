@@ -1,5 +1,6 @@
 package dev.shardlog.writer.takeover;
 
+import java.nio.ByteBuffer;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -123,9 +124,10 @@ public final class WitnessRounds {
 
         Round(Map<ShardLog, Long> positions) {
             this.positions = positions;
-            DurableEnds all = new DurableEnds();
-            positions.forEach((log, position) -> all.raise(log.shard(), new DurableEnds.End(log.epoch(), position)));
-            this.ends = all.encode();
+            ByteBuffer note = DurableEnds.noteFor(positions.size());
+            positions.forEach((log, position) ->
+                    DurableEnds.put(note, log.shard(), new DurableEnds.End(log.epoch(), position, log.start())));
+            this.ends = note.array();
         }
 
         void start() {
