@@ -12,11 +12,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real {@link Disk}: the files directly in one folder. */
 public final class FolderDisk implements Disk {
@@ -49,6 +52,16 @@ public final class FolderDisk implements Disk {
     public List<String> names() throws IOException {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.map(path -> path.getFileName().toString()).toList();
+        }
+    }
+
+    @Override
+    public @Nullable Status status(String name) throws IOException {
+        try {
+            BasicFileAttributes found = Files.readAttributes(path(name), BasicFileAttributes.class);
+            return found.fileKey() == null ? null : new Status(found.fileKey(), found.size());
+        } catch (NoSuchFileException absent) {
+            return null;
         }
     }
 

@@ -22,8 +22,8 @@ class ChainRebuildTest extends ShardInMemory {
 
     private void recover(Chain from, boolean acceptsLoss) {
         chain = from.recovering(chain.epoch() + 1000, 1000, acceptsLoss).nextEpoch();
-        RebuildScope scope =
-                new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed, witnessed);
+        RebuildScope scope = new RebuildScope(
+                0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed, witnessed);
         resume(world.await(takeover().rebuild(scope)));
     }
 

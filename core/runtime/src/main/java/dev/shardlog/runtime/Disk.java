@@ -3,6 +3,7 @@ package dev.shardlog.runtime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat folder of files. Calls block, so they belong on a {@link Worker}, or in start-up.
@@ -76,6 +77,13 @@ public interface Disk {
         @Override
         void close() throws IOException;
     }
+
+    /** @param identity stays the same under another name, and is no other file's while this one is open */
+    record Status(Object identity, long size) {}
+
+    /** Null if the file is absent, or the file system cannot tell files apart. */
+    @Nullable
+    Status status(String name) throws IOException;
 
     /** The names of all files, sorted. */
     List<String> list() throws IOException;

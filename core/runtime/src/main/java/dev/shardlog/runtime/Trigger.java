@@ -22,10 +22,15 @@ public final class Trigger {
     }
 
     public void request() {
+        requestAfter(Duration.ZERO);
+    }
+
+    /** A run that is not asked for yet comes no sooner than this. */
+    public void requestAfter(Duration delay) {
         if (requests++ > 0) {
             return;
         }
-        long waitNs = earliestNs - loop.nowNs();
+        long waitNs = Math.max(earliestNs - loop.nowNs(), delay.toNanos());
         if (waitNs > 0) {
             delayed = loop.schedule(Duration.ofNanos(waitNs), this::run);
         } else {

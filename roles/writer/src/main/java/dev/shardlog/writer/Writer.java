@@ -25,6 +25,7 @@ import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
+import dev.shardlog.runtime.Beat;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
@@ -79,6 +80,9 @@ public final class Writer {
 
     private static final int BUSY_GAP_FACTOR = 2;
 
+    /** A client joins its callers' writes. An append counts as one more caller for so many bytes. */
+    private static final int CALLER_BYTES = 1024;
+
     private final Loop loop;
     private final Metadata metadata;
     private final Presence presence;
@@ -102,6 +106,7 @@ public final class Writer {
     private final TailServer tails;
     private final TailProbe sightings;
     private final WitnessRounds witnesses;
+    private final Beat beat;
     private final Trigger flush;
     private final Trigger steer;
     private final List<ShardLog> staged = new ArrayList<>();
@@ -148,9 +153,13 @@ public final class Writer {
                 new WitnessPoll(loop, network, metadata),
                 tables,
                 new Events());
+        this.beat = new Beat(loop);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         Network served = NodeDetourServer.on(network, metadata);
-        served.serveInParts(Append.class, (append, early) -> intake.append(aliases.screened(append), early));
+        served.serveInParts(
+                Append.class,
+                (append, early) -> beat.count(
+                        1 + append.entries().length / CALLER_BYTES, intake.append(aliases.screened(append), early)));
         new DetourServer(served, metadata, contacts, presence.name()).serve();
         aliases.serve(served, pacer::turnAway);
         served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
@@ -334,8 +343,10 @@ public final class Writer {
     private final class Events implements LogOwner {
         @Override
         public void staged(ShardLog log) {
+            if (staged.isEmpty()) {
+                flush.requestAfter(beat.untilNext());
+            }
             staged.add(log);
-            flush.request();
         }
 
         @Override

@@ -235,6 +235,12 @@ public final class SimDisk implements Disk {
     }
 
     @Override
+    public @Nullable Status status(String name) {
+        Contents contents = files.get(name);
+        return contents == null ? null : new Status(contents, contents.size);
+    }
+
+    @Override
     public File open(String name) {
         return new OpenFile(name, files.computeIfAbsent(name, absent -> new Contents()));
     }

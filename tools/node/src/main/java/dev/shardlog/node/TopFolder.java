@@ -101,6 +101,11 @@ final class TopFolder implements Disk {
     }
 
     @Override
+    public @Nullable Status status(String name) throws IOException {
+        return disk.status(name);
+    }
+
+    @Override
     public File open(String name) throws IOException {
         return disk.open(vacated(name));
     }

@@ -3,6 +3,7 @@ package dev.shardlog.broker.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Beat;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -43,6 +44,7 @@ final class Journal {
     private final PageWriter commitOut;
     private final Worker closer;
     private final PageWriter closeOut;
+    private final Beat beat;
     private final Trigger commit;
     private final Supplier<Duration> overdue;
     private final Deque<Entry> queue = new ArrayDeque<>();
@@ -76,6 +78,7 @@ final class Journal {
         this.commitOut = new PageWriter(tuning.ioBytes());
         this.closer = loop.worker("journal-close");
         this.closeOut = new PageWriter(tuning.ioBytes());
+        this.beat = new Beat(loop);
         this.commit = new Trigger(loop, tuning.commitGap(), this::commit);
     }
 
@@ -91,8 +94,10 @@ final class Journal {
         Entry entry = new Entry(joined, blocks, new CompletableFuture<>());
         queue.add(entry);
         queuedBytes += cost(entry);
-        proceed();
-        return entry.synced();
+        if (!busy) {
+            commit.requestAfter(beat.linger());
+        }
+        return beat.count(1, entry.synced());
     }
 
     /** Closes the file early if that lets space be freed or damage be mended. */
@@ -108,12 +113,6 @@ final class Journal {
     /** Even an empty entry takes room, so that the queue is bounded in length too. */
     private static int cost(Entry entry) {
         return entry.joined().length + 128;
-    }
-
-    private void proceed() {
-        if (!busy && !queue.isEmpty()) {
-            commit.request();
-        }
     }
 
     private void commit() {
@@ -138,7 +137,9 @@ final class Journal {
         }
         busy = false;
         tend();
-        proceed();
+        if (!queue.isEmpty()) {
+            commit.request();
+        }
     }
 
     private CompletableFuture<Done> writeFrame(Current to, List<Entry> batch) {

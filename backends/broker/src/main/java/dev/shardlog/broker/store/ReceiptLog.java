@@ -5,6 +5,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.KeptFile;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
@@ -41,6 +42,10 @@ final class ReceiptLog {
     private final BlockStore store;
     private final Worker worker;
     private final Trigger commit;
+
+    /** They belong to the worker. */
+    private final List<KeptFile> files;
+
     private final List<Entry> queue = new ArrayList<>();
     private long turns;
 
@@ -57,6 +62,7 @@ final class ReceiptLog {
         this.disk = disk;
         this.store = store;
         this.worker = loop.worker("receipt-log");
+        this.files = NAMES.stream().map(name -> new KeptFile(disk, name)).toList();
         this.commit = new Trigger(loop, Duration.ZERO, this::commit);
         this.unusedId = loop.random().nextLong();
     }
@@ -114,14 +120,18 @@ final class ReceiptLog {
     }
 
     private CompletableFuture<Done> write(byte[] receipts, long keptBytes) {
-        String name = NAMES.get((int) (turns % NAMES.size()));
+        int turn = (int) (turns % NAMES.size());
+        String name = NAMES.get(turn);
+        KeptFile kept = files.get(turn);
         long from = position;
         long id = unusedId;
         return worker.run(() -> {
                     if (!isMidTurn(from)) {
                         markIfALogIsMissing();
+                    } else if (kept.isAsLeft()) {
+                        return put(kept, from, receipts);
                     }
-                    return ReceiptFiles.rescueBlocks(disk, name, id) ? -1 : store(name, from, receipts, keptBytes);
+                    return ReceiptFiles.rescueBlocks(disk, name, id) ? -1 : store(kept, from, receipts, keptBytes);
                 })
                 .thenCompose(next -> {
                     if (next < 0) {
@@ -146,24 +156,25 @@ final class ReceiptLog {
     }
 
     /** Returns the position that follows. A file keeps its size while about that much is used, as growing slows a sync. */
-    private long store(String name, long from, byte[] receipts, long keptBytes) throws IOException {
-        try (Disk.File file = disk.open(name)) {
-            if (file.size() == 0 && isMidTurn(from)) {
-                EmptyMark.EMPTIED.set(disk);
-            } else if (file.size() == 0) {
-                // It may have vanished just before it was opened.
-                markIfALogIsMissing();
-            }
-            if (file.size() / 2 > keptBytes) {
-                file.truncate(keptBytes);
-            }
-            long at = Math.min(from, Math.ceilDiv(file.size(), Disk.SECTOR_BYTES) * Disk.SECTOR_BYTES);
-            if (receipts.length > 0) {
-                file.write(at, ByteBuffer.wrap(receipts));
-                file.sync();
-            }
-            return at + receipts.length;
+    private long store(KeptFile kept, long from, byte[] receipts, long keptBytes) throws IOException {
+        Disk.File file = kept.reopen();
+        if (file.size() == 0 && isMidTurn(from)) {
+            EmptyMark.EMPTIED.set(disk);
+        } else if (file.size() == 0) {
+            // It may have vanished just before it was opened.
+            markIfALogIsMissing();
         }
+        if (file.size() / 2 > keptBytes) {
+            file.truncate(keptBytes);
+        }
+        return put(kept, Math.min(from, Math.ceilDiv(file.size(), Disk.SECTOR_BYTES) * Disk.SECTOR_BYTES), receipts);
+    }
+
+    private static long put(KeptFile kept, long at, byte[] receipts) throws IOException {
+        if (receipts.length > 0) {
+            kept.store(at, receipts);
+        }
+        return at + receipts.length;
     }
 
     private static byte[] encode(List<Entry> batch) {

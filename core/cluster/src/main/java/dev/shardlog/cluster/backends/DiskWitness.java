@@ -4,16 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.runtime.Beat;
 import dev.shardlog.runtime.Disk;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes a node a {@link Witness}. Its notes need no metadata, and all notes that arrive during one sync share the next. */
@@ -23,15 +23,23 @@ public final class DiskWitness implements Witness {
     private final Loop loop;
     private final String name;
     private final Worker worker;
+    private final Beat beat;
+    private final Trigger soon;
     private final WitnessFiles files;
     private final DurableEnds ends;
-    private final List<CompletableFuture<Done>> waiting = new ArrayList<>();
+    private int waiting;
+
+    /** Answers all notes that the next sync will cover. */
+    private CompletableFuture<Synced> next = new CompletableFuture<>();
+
     private boolean syncing;
 
     public DiskWitness(Loop loop, Network network, String name, Disk disk) {
         this.loop = loop;
         this.name = name;
         this.worker = loop.worker("witness");
+        this.beat = new Beat(loop);
+        this.soon = new Trigger(loop, Duration.ZERO, this::sync);
         this.files = new WitnessFiles(disk);
         try {
             this.ends = files.load();
@@ -61,31 +69,33 @@ public final class DiskWitness implements Witness {
     }
 
     @Override
-    public CompletableFuture<Done> note(byte[] told) {
-        if (waiting.size() >= MAX_WAITING) {
+    public CompletableFuture<Synced> note(byte[] told) {
+        if (waiting >= MAX_WAITING) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "the disk of " + name + " is slow"));
         }
         ends.raise(told);
-        CompletableFuture<Done> synced = new CompletableFuture<>();
-        waiting.add(synced);
-        sync();
-        return synced;
+        waiting++;
+        if (!syncing) {
+            soon.requestAfter(beat.linger());
+        }
+        return beat.count(1, next);
     }
 
     private void sync() {
-        if (syncing || waiting.isEmpty()) {
+        if (syncing || waiting == 0) {
             return;
         }
         syncing = true;
-        List<CompletableFuture<Done>> served = List.copyOf(waiting);
-        waiting.clear();
+        CompletableFuture<Synced> served = next;
+        next = new CompletableFuture<>();
+        waiting = 0;
         byte[] all = ends.encode();
         loop.when(
                 worker.run(() -> files.store(all)).whenComplete((done, failure) -> {
                     syncing = false;
                     sync();
                 }),
-                done -> served.forEach(each -> each.complete(done)),
-                failure -> served.forEach(each -> each.completeExceptionally(failure)));
+                done -> served.complete(new Synced()),
+                served::completeExceptionally);
     }
 }

@@ -1,11 +1,11 @@
 package dev.shardlog.cluster.backends;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.log.EpochStart;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far some shards' logs are durable, by their writers' word. An end only ever rises. Those of earlier epochs stay beside it until
@@ -120,7 +123,8 @@ public final class DurableEnds {
     }
 
     private boolean covers(DurableEnds other) {
-        return IntStream.range(0, other.ends.length).allMatch(shard -> End.ORDER.compare(of(shard), other.of(shard)) >= 0);
+        return IntStream.range(0, other.ends.length)
+                .allMatch(shard -> End.ORDER.compare(of(shard), other.of(shard)) >= 0);
     }
 
     private int earlierCount() {
@@ -151,7 +155,10 @@ public final class DurableEnds {
     }
 
     KnownEnds positions() {
-        int last = IntStream.range(0, ends.length).filter(shard -> ends[shard] != null).max().orElse(-1);
+        int last = IntStream.range(0, ends.length)
+                .filter(shard -> ends[shard] != null)
+                .max()
+                .orElse(-1);
         return new KnownEnds(IntStream.rangeClosed(0, last)
                 .mapToObj(shard -> of(shard).position())
                 .toList());
@@ -170,12 +177,14 @@ public final class DurableEnds {
         return out.array();
     }
 
-    /** Room to {@link #put} the ends of so many shards. */
-    public static ByteBuffer noteFor(int shards) {
-        return ByteBuffer.allocate(2 * ENTRY_BYTES * shards);
+    /** Encodes one end for each item, as {@link #encode} does. */
+    public static <T> byte[] encode(Collection<T> items, ToIntFunction<T> shard, Function<T, End> end) {
+        ByteBuffer out = ByteBuffer.allocate(2 * ENTRY_BYTES * items.size());
+        items.forEach(item -> put(out, shard.applyAsInt(item), end.apply(item)));
+        return out.array();
     }
 
-    public static void put(ByteBuffer note, int shard, End end) {
+    private static void put(ByteBuffer note, int shard, End end) {
         note.putInt(shard).putInt(end.epoch()).putLong(end.position());
         note.putInt(~shard).putInt(end.epoch()).putLong(end.start());
     }

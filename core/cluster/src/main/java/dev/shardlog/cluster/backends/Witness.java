@@ -4,7 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -16,8 +16,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Witness {
     /** Asks the node of this name to {@link #note} some {@link DurableEnds}. */
+    @Compact
     @WireName("witness.note")
-    record Note(String witness, byte[] ends) implements Request<Done> {}
+    record Note(String witness, byte[] ends) implements Request<Synced> {}
+
+    /** The note is on the witness's disk. */
+    @Compact
+    record Synced() {}
 
     /** Asks it what it has been told of some shards. */
     @WireName("witness.ask")
@@ -27,7 +32,7 @@ public interface Witness {
     record Noted(byte[] ends) {}
 
     /** Completes once these {@link DurableEnds} are synced. */
-    CompletableFuture<Done> note(byte[] ends);
+    CompletableFuture<?> note(byte[] ends);
 
     /** The nodes that may be told. No broker is, since its note would be lost with the copy that it speaks of. */
     static List<Member> allIn(ClusterState state) {

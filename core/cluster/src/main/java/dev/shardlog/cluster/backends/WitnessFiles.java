@@ -4,6 +4,7 @@ import dev.shardlog.cluster.FileKind;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.KeptFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,10 +28,12 @@ public final class WitnessFiles {
     private static final int MAX_BYTES = 16 << 20;
 
     private final Disk disk;
+    private final List<KeptFile> files;
     private int next;
 
     WitnessFiles(Disk disk) {
         this.disk = disk;
+        this.files = NAMES.stream().map(name -> new KeptFile(disk, name)).toList();
     }
 
     /** What a disk tells a recovery. */
@@ -84,13 +87,11 @@ public final class WitnessFiles {
         int length = HEADER_BYTES + ends.length;
         byte[] bytes =
                 ByteBuffer.allocate(length).putInt(0).putInt(length).put(ends).array();
-        try (Disk.File file = disk.open(NAMES.get(next))) {
-            if (file.size() == 0) {
-                disk.syncFolder();
-            }
-            file.write(0, ByteBuffer.wrap(FileKind.WITNESSED.stamp(bytes)));
-            file.sync();
+        KeptFile file = files.get(next);
+        if (!file.isAsLeft() && file.reopen().size() == 0) {
+            disk.syncFolder();
         }
+        file.store(0, FileKind.WITNESSED.stamp(bytes));
         next = 1 - next;
         return Done.DONE;
     }

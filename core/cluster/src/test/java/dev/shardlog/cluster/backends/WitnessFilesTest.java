@@ -1,10 +1,10 @@
 package dev.shardlog.cluster.backends;
 
-import dev.shardlog.log.EpochStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.client.SeenEnds;
+import dev.shardlog.log.EpochStart;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
@@ -79,9 +79,9 @@ class WitnessFilesTest {
         DurableEnds ends = new DurableEnds();
         ends.raise(0, new DurableEnds.End(2, 7, 5));
         ends.raise(1, new DurableEnds.End(2, 5, 5));
-        ByteBuffer late = DurableEnds.noteFor(1);
-        DurableEnds.put(late, 0, new DurableEnds.End(1, 9, 0));
-        loaded(disk).store(ends.raise(late.array()).encode());
+        DurableEnds late = new DurableEnds();
+        late.raise(0, new DurableEnds.End(1, 9, 0));
+        loaded(disk).store(ends.raise(late.encode()).encode());
         disk.losePower();
 
         DurableEnds kept = new WitnessFiles(disk).load();
@@ -95,6 +95,19 @@ class WitnessFilesTest {
         DurableEnds.End end = new DurableEnds().raise(old).of(3);
         assertThat(end).isEqualTo(new DurableEnds.End(2, 7));
         assertThat(end.certainStart()).isEqualTo(EpochStart.UNKNOWN);
+    }
+
+    @Test
+    void theNextNoteOutlastsTheDeletionOfBothOpenFiles() throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        WitnessFiles files = loaded(disk);
+        for (int position = 1; position <= 6; position++) {
+            files.store(allAt(position));
+        }
+        WitnessFiles.NAMES.forEach(disk::loseFile);
+        files.store(allAt(7));
+        disk.losePower();
+        assertThat(WitnessFiles.positionsOn(disk).of(0)).isEqualTo(7);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.shardlog.writer.takeover;
 
-import dev.shardlog.log.EpochStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ChainCommand;
@@ -16,6 +15,7 @@ import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.EpochStart;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Inheritance;
 import dev.shardlog.log.LogOwner;
@@ -132,7 +132,9 @@ public final class Takeovers {
                             Takeover takeover =
                                     new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
                             return chain.isRebuilding()
-                                    ? witnesses.lastStart(owned.number).thenCompose(start -> takeover.rebuild(scopeOf(state, owned.number, start)))
+                                    ? witnesses
+                                            .lastStart(owned.number)
+                                            .thenCompose(start -> takeover.rebuild(scopeOf(state, owned.number, start)))
                                     : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);
                         })
                         .thenCompose(found -> chain.acceptsLoss()
@@ -178,7 +180,7 @@ public final class Takeovers {
                 Duration.ofMillis(state.settings().retentionMillis()),
                 SnapshotPointers.leastPositionOf(state, shard),
                 state.consumed(shard),
- witnessed);
+                witnessed);
     }
 
     /** Many shards that have been stuck for long share a rate of attempts. */

@@ -1,12 +1,12 @@
 package dev.shardlog.writer.takeover;
 
-import dev.shardlog.log.EpochStart;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.DurableEnds.End;
 import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.log.EpochStart;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

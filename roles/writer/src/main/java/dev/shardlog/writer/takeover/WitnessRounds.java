@@ -1,13 +1,11 @@
 package dev.shardlog.writer.takeover;
 
-import java.nio.ByteBuffer;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.ShardLog;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Trigger;
@@ -124,10 +122,13 @@ public final class WitnessRounds {
 
         Round(Map<ShardLog, Long> positions) {
             this.positions = positions;
-            ByteBuffer note = DurableEnds.noteFor(positions.size());
-            positions.forEach((log, position) ->
-                    DurableEnds.put(note, log.shard(), new DurableEnds.End(log.epoch(), position, log.start())));
-            this.ends = note.array();
+            this.ends = DurableEnds.encode(
+                    positions.entrySet(),
+                    each -> each.getKey().shard(),
+                    each -> new DurableEnds.End(
+                            each.getKey().epoch(),
+                            each.getValue(),
+                            each.getKey().start()));
         }
 
         void start() {
@@ -149,7 +150,7 @@ public final class WitnessRounds {
             told.putIfAbsent(name, sentNs);
             owing.putIfAbsent(name, sentNs);
             silent.replace(name, sentNs);
-            CompletableFuture<Done> noted = name.equals(self)
+            CompletableFuture<?> noted = name.equals(self)
                     ? own.note(ends)
                     : network.call(
                             node.address(),

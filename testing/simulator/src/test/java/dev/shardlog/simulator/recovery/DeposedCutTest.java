@@ -27,7 +27,8 @@ class DeposedCutTest {
         scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
         scene.call(0).await();
         scene.runMillis(3000);
-        SimBucket.Rule stalled = scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
 
         String deposed = scene.owner(0);
         Wires.Rule link = scene.holdLinksOf(deposed);
@@ -48,7 +49,9 @@ class DeposedCutTest {
         link.lift();
         stopped.recover(ANY_LOSS);
         start(scene, stopped);
-        assertThat(scene.shard(0).chain().gapAt(1)).as("the lost write's position").isNotNull();
+        assertThat(scene.shard(0).chain().gapAt(1))
+                .as("the lost write's position")
+                .isNotNull();
         assertThat(scene.open(0).start()).isEqualTo(1 + Gap.AFTER_RECOVERY);
     }
 }

@@ -5,7 +5,9 @@ import dev.shardlog.runtime.Done;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link DiskMonitor} when each call begins and ends. Listings are left out: a large folder makes them long. */
 final class TimedDisk implements Disk {
@@ -33,6 +35,12 @@ final class TimedDisk implements Disk {
     @Override
     public List<String> names() throws IOException {
         return disk.names();
+    }
+
+    @Override
+    public @Nullable Status status(String name) throws IOException {
+        return ask("a look at a file", 0, () -> Optional.ofNullable(disk.status(name)))
+                .orElse(null);
     }
 
     @Override

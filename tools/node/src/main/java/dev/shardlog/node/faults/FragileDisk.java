@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real disk that can lose power. Writes go straight through, so killing the process loses nothing. It keeps what each
@@ -87,6 +88,11 @@ final class FragileDisk implements Disk {
     public synchronized List<String> list() throws IOException {
         awaitPower();
         return real.list();
+    }
+
+    @Override
+    public @Nullable Status status(String name) throws IOException {
+        return real.status(name);
     }
 
     @Override
