@@ -278,6 +278,18 @@ public final class Entry {
         return false;
     }
 
+    /** Whether some write may change a document with one of these ids, in any index. Ids are compared as readers decode them. */
+    public boolean mayChange(List<String> ids) {
+        for (int next = writesAt(); next < at + size(); next += (int) lengthOfWriteAt(next)) {
+            int idAt = next + WRITE_HEADER_BYTES + Byte.toUnsignedInt(array[next + 1]);
+            if (!Op.coded(array[next]).isForDocument()
+                    || ids.contains(new String(array, idAt, charAt(next + 2), UTF_8))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether some write deletes a document. It reads only the writes' headers. */
     public boolean deletes() {
         int limit = at + size();

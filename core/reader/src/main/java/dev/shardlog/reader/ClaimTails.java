@@ -8,10 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares. */
+/**
+ * Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares.
+ *
+ * @param ids if there are any, a tail need cover only the writes that may change documents with these. Replicas have mostly come that
+ *     far already, so a get waits for nothing
+ */
 @Compact
 @WireName("writer.claim-tails")
-public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims> {
+public record ClaimTails(List<Integer> shards, List<String> ids) implements Request<ClaimTails.Claims> {
     public record Claim(int shard, int epoch, long tail) {}
 
     @Compact

@@ -117,11 +117,15 @@ public final class LogReader implements TailSource {
      * does not answer, or is not confirmed to own it still.
      */
     public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
-        return tails(shards, claimed -> {});
+        return tails(shards, List.of(), claimed -> {});
     }
 
-    /** @param claimed is told what a writer says, if that comes before the metadata has confirmed it */
-    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
+    /**
+     * @param ids as in {@link ClaimTails}
+     * @param claimed is told what a writer says, if that comes before the metadata has confirmed it
+     */
+    public CompletableFuture<Map<Integer, Long>> tails(
+            List<Integer> shards, List<String> ids, Consumer<Map<Integer, Long>> claimed) {
         ClusterState state = metadata.state();
         Map<Address, List<Integer>> byWriter = new LinkedHashMap<>();
         for (int shard : shards) {
@@ -134,7 +138,7 @@ public final class LogReader implements TailSource {
         Map<Integer, Long> tails = new TreeMap<>();
         List<CompletableFuture<Done>> calls = new ArrayList<>();
         byWriter.forEach((writer, owned) ->
-                calls.add(confirm(writer, owned, claimed).handle((confirmed, unreachable) -> {
+                calls.add(confirm(writer, owned, ids, claimed).handle((confirmed, unreachable) -> {
                     if (confirmed != null) {
                         tails.putAll(confirmed);
                     } else {
@@ -151,7 +155,7 @@ public final class LogReader implements TailSource {
      * the writer reaches the metadata, or if it is of a release that makes no claims.
      */
     private CompletableFuture<Map<Integer, Long>> confirm(
-            Address writer, List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
+            Address writer, List<Integer> shards, List<String> ids, Consumer<Map<Integer, Long>> claimed) {
         Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () -> writers.call(
                         writer, new ConfirmTails(shards), loop.timings().tailConfirmation())
                 .thenApply(ConfirmTails.Tails::tails);
@@ -160,7 +164,7 @@ public final class LogReader implements TailSource {
         }
         CompletableFuture<ClusterState> state =
                 loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.confirmed());
-        return writers.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
+        return writers.call(writer, new ClaimTails(shards, ids), loop.timings().tailConfirmation())
                 .thenCompose(claims -> {
                     if (!state.isDone()) {
                         claimed.accept(claims.confirmedBy(metadata.state()));

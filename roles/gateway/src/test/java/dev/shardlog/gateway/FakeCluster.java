@@ -341,7 +341,8 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
+    public CompletableFuture<Map<Integer, Long>> tails(
+            List<Integer> shards, List<String> ids, Consumer<Map<Integer, Long>> claimed) {
         boolean answers = shards.stream()
                 .noneMatch(shard -> silent.contains(state.shard(shard).owner()));
         return later(

@@ -331,7 +331,7 @@ public final class Rig {
 
     public Tails tailsFor(SimNode node) {
         LogSource source = logOf(node);
-        return (shards, claimed) -> {
+        return (shards, ids, claimed) -> {
             Map<Integer, Long> claims = new TreeMap<>();
             shards.forEach(shard ->
                     claims.put(shard, Math.max(0L, log.get(shard).size() - unclaimedWrites)));

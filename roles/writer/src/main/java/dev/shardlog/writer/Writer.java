@@ -166,7 +166,7 @@ public final class Writer {
         served.serve(Fetch.class, tails::fetch);
         served.serve(ConfirmTails.class, tails::confirm);
         served.serve(StoredTails.AskMark.class, asked -> completedFuture(tails.markOf(asked.shard())));
-        served.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
+        served.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked)));
         served.serve(
                 Routes.Lookup.class,
                 lookup ->

@@ -9,6 +9,7 @@ import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
@@ -43,11 +44,12 @@ public interface ClusterCalls {
     /** Records from exactly {@code from}, or none after {@code wait}. */
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);
 
-    /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
-    CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed);
+    /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. See {@link LogReader#tails}. */
+    CompletableFuture<Map<Integer, Long>> tails(
+            List<Integer> shards, List<String> ids, Consumer<Map<Integer, Long>> claimed);
 
     default CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
-        return tails(shards, claimed -> {});
+        return tails(shards, List.of(), claimed -> {});
     }
 
     /** Whether a backend has the servers for a new segment. */

@@ -88,8 +88,9 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
-        return reader.tails(shards, claimed);
+    public CompletableFuture<Map<Integer, Long>> tails(
+            List<Integer> shards, List<String> ids, Consumer<Map<Integer, Long>> claimed) {
+        return reader.tails(shards, ids, claimed);
     }
 
     @Override

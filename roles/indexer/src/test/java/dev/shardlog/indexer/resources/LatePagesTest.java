@@ -49,7 +49,7 @@ class LatePagesTest {
                 gateway,
                 gateway.network(),
                 new FakeMetadata(rig, gateway),
-                (shards, claimed) -> CompletableFuture.completedFuture(Map.of()),
+                (shards, sought, claimed) -> CompletableFuture.completedFuture(Map.of()),
                 new SearchMemory(8 << 20),
                 "");
         rig.world.runFor(Duration.ofSeconds(1));

@@ -54,7 +54,7 @@ class SearchMemoryTest {
                 gateway,
                 network,
                 new FakeMetadata(rig, gateway),
-                (shards, claimed) -> CompletableFuture.completedFuture(Map.of()),
+                (shards, ids, claimed) -> CompletableFuture.completedFuture(Map.of()),
                 new SearchMemory(gatewayBytes),
                 "");
         rig.startAll()

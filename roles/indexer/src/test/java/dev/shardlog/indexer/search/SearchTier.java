@@ -99,7 +99,7 @@ final class SearchTier {
                                 node,
                                 node.network(),
                                 metadata(),
-                                (shards, claimed) -> completedFuture(Map.of()),
+                                (shards, ids, claimed) -> completedFuture(Map.of()),
                                 new SearchMemory(1 << 30),
                                 name));
             }

@@ -1,10 +1,13 @@
 package dev.shardlog.writer.tail;
 
 import dev.shardlog.log.Batch;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.protocol.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,6 +32,11 @@ public final class TailCache {
     private static final int HEADER_BYTES = 20;
     private static final int BATCHES_PER_SIGNPOST = 64;
     private static final long NOWHERE = Long.MIN_VALUE;
+
+    /** How far {@link #unchangedFrom} looks back: as far as a sound replica lags, if that costs only a few microseconds. */
+    private static final long SEARCHED_MICROS = 30_000;
+
+    private static final int SEARCHED_BYTES = 48 << 10;
 
     /** Joined blocks, of which the first starts at {@code position}. */
     record Run(long position, byte[] blocks) {}
@@ -133,6 +141,36 @@ public final class TailCache {
             ring.get(at + HEADER_BYTES, blocks, bytes, sizeAt(at));
         }
         return new Run(positionAt(first), blocks);
+    }
+
+    /** A position from which no write below {@code tail} may change a document with one of these ids. It looks only at the latest. */
+    long unchangedFrom(int shard, long tail, List<String> ids) {
+        Kept kept = byShard.get(shard);
+        long from = tail;
+        long newestMicros = Long.MIN_VALUE;
+        int room = SEARCHED_BYTES;
+        for (long address = kept == null ? NOWHERE : kept.newestAddress;
+                isIntact(address);
+                address = ring.getLong(indexOf(address))) {
+            int at = indexOf(address);
+            room -= sizeAt(at);
+            Block block = room < 0 ? null : Block.parse(ring.array(), at + HEADER_BYTES, capacity);
+            if (block == null || positionAt(at) + block.span() != from) {
+                break;
+            }
+            Batch batch = new Batch(positionAt(at), block);
+            for (Entry entry : batch.entries()) {
+                if (entry.mayChange(ids)) {
+                    return from;
+                }
+            }
+            from = batch.position();
+            newestMicros = Math.max(newestMicros, batch.timestamp());
+            if (newestMicros - batch.timestamp() >= SEARCHED_MICROS) {
+                break;
+            }
+        }
+        return from;
     }
 
     /** The address of a batch that lies no earlier than the last one of a read, and not far beyond it. */

@@ -59,17 +59,18 @@ public final class TailServer {
     /** A writer that was deposed without knowing it must not pass off its tail as the shard's. */
     public CompletableFuture<ConfirmTails.Tails> confirm(ConfirmTails request) {
         return metadata.confirmed()
-                .thenApply(
-                        state -> new ConfirmTails.Tails(claim(request.shards()).confirmedBy(state)));
+                .thenApply(state -> new ConfirmTails.Tails(
+                        claim(new ClaimTails(request.shards(), List.of())).confirmedBy(state)));
     }
 
-    public ClaimTails.Claims claim(List<Integer> numbers) {
+    public ClaimTails.Claims claim(ClaimTails asked) {
         List<ClaimTails.Claim> claims = new ArrayList<>();
-        for (int number : numbers) {
+        for (int number : asked.shards()) {
             OwnedShard shard = shards.get(number);
             ShardLog log = shards.writableLog(number);
             if (shard != null && log != null) {
-                claims.add(new ClaimTails.Claim(number, shard.epoch, log.tail()));
+                long tail = asked.ids().isEmpty() ? log.tail() : cache.unchangedFrom(number, log.tail(), asked.ids());
+                claims.add(new ClaimTails.Claim(number, shard.epoch, tail));
             }
         }
         return new ClaimTails.Claims(claims);

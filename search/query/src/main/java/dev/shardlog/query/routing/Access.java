@@ -116,7 +116,7 @@ public final class Access {
     }
 
     public CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {
-        return persist(() -> tails.of(shards, claimed -> {}).thenApply(found -> {
+        return persist(() -> tails.of(shards, List.of(), claimed -> {}).thenApply(found -> {
             shards.forEach(shard -> tailIn(found, shard));
             return found;
         }));
