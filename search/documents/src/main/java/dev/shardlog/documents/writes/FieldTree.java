@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class FieldTree {
     private static final int MOST_BYTES = 512 << 10;
     private static final int BYTES_PER_NODE = 192;
-    private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+    private static final int SCRATCH_BYTES = 2048;
+    static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
     /** A field of one mapping, or its root. */
     static final class Node {
@@ -22,6 +23,9 @@ final class FieldTree {
 
         final String path;
         final Field field;
+
+        /** See {@link JsonCursor#nameHead}. */
+        final long head;
 
         /** Whether its values are text, however short. */
         final boolean isText;
@@ -33,7 +37,6 @@ final class FieldTree {
         int place;
 
         private final byte[] name;
-        private final long head;
         private final long tail;
 
         /** A hash table, at most half full. */
@@ -89,6 +92,9 @@ final class FieldTree {
     }
 
     private record Root(WeakReference<Mapping> mapping, Node node) {}
+
+    /** Where a {@link FlatPatch} puts a skeleton of usual size together. It stays in the processor's cache. */
+    final byte[] scratch = new byte[SCRATCH_BYTES];
 
     /** By scope. */
     private final Map<String, Root> roots = new HashMap<>();

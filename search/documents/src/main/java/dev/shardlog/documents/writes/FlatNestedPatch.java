@@ -53,7 +53,7 @@ final class FlatNestedPatch {
         if (place == null) {
             return null;
         }
-        Amendment own = FlatPatch.applyWithin(mapping, record, patch.values, before, place.start());
+        Amendment own = FlatPatch.applyWithin(fields, mapping, record, patch.values, before, place.start());
         if (own == null) {
             return null;
         }

@@ -57,13 +57,13 @@ final class FlatPatch implements LiveValues.Changes {
     /** Whether it asks to be skipped if it changes nothing, and has changed nothing so far. */
     private boolean skipped;
 
-    private FlatPatch(LogRecord record, List<Member> members, byte[] before, boolean skipsNoop) {
+    private FlatPatch(FieldTree fields, LogRecord record, List<Member> members, byte[] before, boolean skipsNoop) {
         this.doc = record.write().doc();
         this.adds = record.write().op().adds();
         this.members = members;
         this.before = before;
         this.skipped = skipsNoop;
-        this.out = new byte[before.length + doc.length];
+        this.out = fields.scratch;
     }
 
     /** Null if it is no such write, or changes nothing and asks to be skipped. Throws if a value does not fit. */
@@ -75,14 +75,14 @@ final class FlatPatch implements LiveValues.Changes {
             return null;
         }
         FlatPatch patch =
-                new FlatPatch(record, members, skeleton, conditions != null && conditions.has(Conditions.SKIP_NOOP));
+                new FlatPatch(fields, record, members, skeleton, conditions != null && conditions.has(Conditions.SKIP_NOOP));
         return patch.merge(new JsonCursor(skeleton, 0)) ? patch.finish(mapping, record) : null;
     }
 
     /** The same for the object of a skeleton that starts at some place. */
-    static @Nullable Amendment applyWithin(
+    static @Nullable Amendment applyWithin(FieldTree fields,
             Mapping mapping, LogRecord record, List<Member> members, byte[] skeleton, int start) {
-        FlatPatch patch = new FlatPatch(record, members, skeleton, false);
+        FlatPatch patch = new FlatPatch(fields, record, members, skeleton, false);
         JsonCursor json = new JsonCursor(skeleton, start);
         patch.put(skeleton, 0, start);
         if (!patch.merge(json)) {
@@ -131,6 +131,10 @@ final class FlatPatch implements LiveValues.Changes {
     private boolean merge(JsonCursor json) {
         json.takeMark('{');
         put('{');
+        long heads = 0;
+        for (int i = 0; i < members.size(); i++) {
+            heads |= 1L << bitOf(members.get(i).node.head);
+        }
         boolean any = json.peek() != '}';
         // What lies between these is kept as it is, and is not copied yet.
         int from = json.at;
@@ -138,7 +142,7 @@ final class FlatPatch implements LiveValues.Changes {
         for (boolean more = any; more; more = json.takeMark(',')) {
             Member member;
             if (json.takeName()) {
-                member = named(members, json);
+                member = (heads >>> bitOf(json.nameHead()) & 1) == 0 ? null : named(members, json);
             } else {
                 String name = json.retakeAnyName();
                 if (name.contains(".")) {
@@ -180,6 +184,11 @@ final class FlatPatch implements LiveValues.Changes {
         }
         put('}');
         return json.takeEnd('}');
+    }
+
+    /** One of 64, which tells most names from those of a patch. */
+    private static int bitOf(long nameHead) {
+        return (int) ((nameHead * FieldTree.GOLDEN) >>> (Long.SIZE - 6));
     }
 
     /** False if the old value has text. */

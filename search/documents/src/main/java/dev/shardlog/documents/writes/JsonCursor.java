@@ -59,16 +59,18 @@ final class JsonCursor {
 
     /** With the space before it, and after it. */
     boolean takeMark(char mark) {
-        if (peek() <= ' ') {
-            skipSpace();
+        if (at + 1 < bytes.length && bytes[at] == mark && bytes[at + 1] > ' ') {
+            at++;
+            return true;
         }
-        if (!take(mark)) {
-            return false;
-        }
-        if (peek() <= ' ') {
-            skipSpace();
-        }
-        return true;
+        return takeSpacedMark(mark);
+    }
+
+    private boolean takeSpacedMark(char mark) {
+        skipSpace();
+        boolean taken = take(mark);
+        skipSpace();
+        return taken;
     }
 
     /** Takes a closing bracket, but no space after it. */
@@ -91,11 +93,48 @@ final class JsonCursor {
     /** Takes a name and its colon, and stops at its value. */
     boolean takeName() {
         nameStart = at;
+        if (takeShortName()) {
+            return true;
+        }
         if (peek() != '"' || !takeString('.') || escapeBytes > 0) {
             return false;
         }
         nameEnd = at;
         return takeMark(':');
+    }
+
+    /** Most names are short, and have no space around their colon. */
+    private boolean takeShortName() {
+        int end = endOfShortString('.');
+        if (end < 0 || bytes[end] != ':' || bytes[end + 1] <= ' ') {
+            return false;
+        }
+        nameEnd = end;
+        at = end + 1;
+        return true;
+    }
+
+    /** Negative unless a string of plain ASCII follows that two words hold, and two more bytes. It takes no loop. */
+    private int endOfShortString(char refused) {
+        int start = at;
+        if (start + 2 * Long.BYTES + 3 > bytes.length || bytes[start] != '"') {
+            return -1;
+        }
+        long first = stopsIn((long) WORDS.get(bytes, start + 1), refused);
+        long second = stopsIn((long) WORDS.get(bytes, start + 1 + Long.BYTES), refused);
+        int bits = Long.numberOfTrailingZeros(first);
+        int quote = start + 1 + ((bits + (bits >>> 6) * Long.numberOfTrailingZeros(second)) >>> 3);
+        return (first | second) != 0 && bytes[quote] == '"' ? quote + 1 : -1;
+    }
+
+    /** Its lowest bit is in the first byte that is not printable ASCII, or is a quote, a backslash or the refused one. */
+    private static long stopsIn(long word, char refused) {
+        return HIGH_BITS
+                & (word
+                        | (word - ONES * ' ')
+                        | ((word ^ (ONES * '"')) - ONES)
+                        | ((word ^ (ONES * '\\')) - ONES)
+                        | ((word ^ (ONES * refused)) - ONES));
     }
 
     /** Takes and decodes a name that {@link #takeName} has refused, and a parser has accepted. */
@@ -120,9 +159,10 @@ final class JsonCursor {
 
     /** Zeros follow the end. */
     private long wordAt(int place) {
-        if (place <= bytes.length - Long.BYTES) {
-            return (long) WORDS.get(bytes, place);
-        }
+        return place <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, place) : lastWordAt(place);
+    }
+
+    private long lastWordAt(int place) {
         long word = 0;
         for (int i = bytes.length - 1; i >= place; i--) {
             word = (word << Byte.SIZE) | (bytes[i] & 0xFF);
@@ -177,18 +217,12 @@ final class JsonCursor {
         int next = at + 1;
         while (true) {
             long word = wordAt(next);
-            // A borrow marks a wrong byte only after a right one.
-            long stops = HIGH_BITS
-                    & (word
-                            | (word - ONES * ' ')
-                            | ((word ^ (ONES * '"')) - ONES)
-                            | ((word ^ (ONES * '\\')) - ONES)
-                            | ((word ^ (ONES * refused)) - ONES));
+            long stops = stopsIn(word, refused);
             if (stops == 0) {
                 next += Long.BYTES;
                 continue;
             }
-            int plain = Long.numberOfTrailingZeros(stops) / Byte.SIZE;
+            int plain = Long.numberOfTrailingZeros(stops) >>> 3;
             next += plain;
             byte stop = (byte) (word >>> (Byte.SIZE * plain));
             if (stop == '"') {
@@ -295,6 +329,7 @@ final class JsonCursor {
 
     /** Passes over any value that a parser has accepted. */
     void skipValue() {
-        at = JsonSpans.endOfValue(bytes, at);
+        int end = endOfShortString('"');
+        at = end >= 0 ? end : JsonSpans.endOfValue(bytes, at);
     }
 }
