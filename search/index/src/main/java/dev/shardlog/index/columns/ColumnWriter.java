@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,14 @@ final class ColumnWriter {
     /** Added terms are kept until they number this many more than twice those that were in use at the last count. */
     private static final int SPARE_TERMS = 1024;
 
+    private static final long[][] NO_VALUES = {};
+
     private final Map<String, Integer> termNumbers = new HashMap<>();
-    private IntObjectHashMap<long[]> pending = new IntObjectHashMap<>();
+    private final CellChanges pending = new CellChanges();
+
+    /** Between {@link #oldValues} and {@link #write}, the values that will take the place of those. */
+    private long[][] newValues = NO_VALUES;
+
     private volatile Column column;
     private volatile boolean indexed;
     private @Nullable SortedSetDocValues builtTerms;
@@ -59,7 +64,6 @@ final class ColumnWriter {
         for (int i = 0; i < numbers.length; i++) {
             numbers[i] = numberOf(terms.get(i));
         }
-        recount();
         return numbers.length < 2
                 ? numbers
                 : Arrays.stream(numbers).sorted().distinct().toArray();
@@ -77,6 +81,7 @@ final class ColumnWriter {
         int number = column.addedNumberOf(bytes);
         number = number >= 0 ? number : (int) builtTerms.lookupTerm(bytes);
         number = number >= 0 ? number : column.addTerm(bytes);
+        recount();
         if (termNumbers.size() < REMEMBERED_TERMS) {
             termNumbers.put(term, number);
         }
@@ -90,13 +95,15 @@ final class ColumnWriter {
     /** Returns whether it is the first change since the last view. */
     boolean set(int doc, long[] values) {
         boolean first = pending.isEmpty();
-        pending.put(doc, values);
+        pending.add(doc, values);
         return first;
     }
 
     /** What {@link #write} will replace. Only now are the cells read, so that their cache misses overlap. */
     OldValues oldValues() {
-        int[] docs = OldValues.docsOf(pending);
+        CellChanges.Latest latest = pending.take();
+        int[] docs = latest.docs();
+        long[][] values = latest.values();
         Cells cells = column.loadedCells();
         Object[] old = new Object[docs.length];
         for (int i = 0; i < docs.length; i++) {
@@ -104,23 +111,21 @@ final class ColumnWriter {
         }
         int count = 0;
         for (int i = 0; i < docs.length; i++) {
-            if (!Arrays.equals((long[]) old[i], pending.get(docs[i]))) {
+            if (!Arrays.equals((long[]) old[i], values[i])) {
+                values[count] = values[i];
                 docs[count] = docs[i];
                 old[count++] = old[i];
             }
         }
+        newValues = count == docs.length ? values : Arrays.copyOf(values, count);
         return count == docs.length
                 ? new OldValues(docs, old)
                 : new OldValues(Arrays.copyOf(docs, count), Arrays.copyOf(old, count));
     }
 
     void write(int[] docs, Revision revision) throws IOException {
-        long[][] values = new long[docs.length][];
-        for (int i = 0; i < docs.length; i++) {
-            values[i] = pending.get(docs[i]);
-        }
-        column.write(docs, values);
-        pending = new IntObjectHashMap<>();
+        column.write(docs, newValues);
+        newValues = NO_VALUES;
         // Counting reads the whole column, so a large one waits longer.
         if (addedTerms() > 2 * termsInUse + SPARE_TERMS + column.segment().maxDoc() / 64) {
             // Older views keep the old column.

@@ -139,7 +139,10 @@ public final class LiveColumns implements AutoCloseable {
 
     /** Loads the column if {@link #setNumbers} would, and changes no value. Returns false if that would have nothing to do. */
     public boolean loadForNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
-        if (!segment.isLoaded(field) && !wasBuiltWith(segment.reader(), doc, field, sorted(values))) {
+        if (segment.isLoaded(field)) {
+            return true;
+        }
+        if (!wasBuiltWith(segment.reader(), doc, field, sorted(values))) {
             writerOf(segment, field, false);
         }
         return segment.isLoaded(field);
@@ -148,13 +151,19 @@ public final class LiveColumns implements AutoCloseable {
     /** Like {@link #loadForNumbers}. */
     public boolean loadForKeywords(SegmentColumns segment, int doc, String field, List<String> terms)
             throws IOException {
-        if (!segment.isLoaded(field) && !wasBuiltWith(segment.reader(), doc, field, terms)) {
+        if (segment.isLoaded(field)) {
+            return true;
+        }
+        if (!wasBuiltWith(segment.reader(), doc, field, terms)) {
             writerOf(segment, field, true);
         }
         return segment.isLoaded(field);
     }
 
     private static long[] sorted(long[] values) {
+        if (values.length < 2) {
+            return values;
+        }
         long[] sorted = values.clone();
         Arrays.sort(sorted);
         return sorted;
@@ -200,14 +209,14 @@ public final class LiveColumns implements AutoCloseable {
         if (writer == null) {
             writer = new ColumnWriter(
                     segment, Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
-            segment.writers.put(field, writer);
+            segment.writers.put(field.intern(), writer);
         }
         return writer;
     }
 
     /** Makes a view with every change so far. It waits for no reader. */
     public void publish() throws IOException {
-        Map<Object, OldValues> replaced = new HashMap<>();
+        Map<Object, OldValues> replaced = HashMap.newHashMap(changedColumns.size());
         changedColumns.forEach(writer -> replaced.put(writer.column(), writer.oldValues()));
         Revision revision = new Revision(chain.getLast().number + 1, replaced);
         chain.getLast().next = revision;

@@ -1,7 +1,6 @@
 package dev.shardlog.index.columns;
 
 import java.util.Arrays;
-import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A value for each of some rising documents. It is never changed. */
@@ -15,12 +14,6 @@ record OldValues(int[] docs, @Nullable Object[] values) {
             bytes += BYTES_PER_DOCUMENT + (value instanceof long[] numbers ? (long) Long.BYTES * numbers.length : 0);
         }
         return bytes;
-    }
-
-    static int[] docsOf(IntObjectHashMap<?> changes) {
-        int[] docs = changes.keys().toArray();
-        Arrays.sort(docs);
-        return docs;
     }
 
     /** Where both have a document, this one's value stands. */

@@ -89,7 +89,11 @@ final class ColumnChanges implements LiveValues.Sink {
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
             Target at = edit.target();
-            if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
+            if (at.segment().isLoaded(edit.field())) {
+                edits.add(edit);
+                continue;
+            }
+            if (!hasRoom.getAsBoolean()) {
                 return null;
             }
             boolean differs = switch (edit) {
@@ -158,8 +162,8 @@ final class ColumnChanges implements LiveValues.Sink {
                 writeRepeats(requireNonNull(target), path, terms);
             }
         }
-        for (Map.Entry<String, Field> other : field.fields().entrySet()) {
-            write(path + "." + other.getKey(), other.getValue());
+        if (!field.fields().isEmpty()) {
+            field.fields().forEach((name, other) -> write(path + "." + name, other));
         }
     }
 

@@ -27,7 +27,8 @@ final class FieldNames {
     String of(String path) {
         String name = byPath.get(path);
         if (name == null) {
-            name = Schema.scoped(scope, path);
+            // A segment's columns then know it by its identity.
+            name = Schema.scoped(scope, path).intern();
             byPath.put(path, name);
             count++;
         }
