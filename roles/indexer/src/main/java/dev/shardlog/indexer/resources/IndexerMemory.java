@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.resources;
 
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.indexer.apply.RecentSources;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * caches              have what is free, and shrink at once
+ * kept rows           have what is free beyond all that caches may take, and shrink first
  * pending documents   applying waits, unless a replica has very few
  * refreshes           get smaller, and take turns
  * merges, reliefs     free memory, so they wait only while another job has overdrawn the pool
@@ -53,6 +55,7 @@ public final class IndexerMemory {
     private final MemoryQueue packs;
     private final MemoryQueue replayedSlices;
     private final MemoryQueue replayedReads;
+    private final PageCache keptRows = new PageCache(0);
     private final List<Cache> caches = new ArrayList<>();
     private final List<Part> parts = new ArrayList<>();
     private final Deque<Job> waiting = new ArrayDeque<>();
@@ -115,6 +118,7 @@ public final class IndexerMemory {
         pool.lendTo(free -> {
             long bytes = least + Math.clamp(free, 0, tuning.cacheBytes() - least);
             all.forEach(cache -> cache.resize().accept(bytes * cache.weight() / weights));
+            keptRows.resize(Math.clamp(free - tuning.cacheBytes(), 0, tuning.keptRowBytes()));
         });
     }
 
@@ -190,6 +194,7 @@ public final class IndexerMemory {
     public Part partOf(IndexStore store, long bufferBytes) {
         Part part = new Part(store, bufferBytes);
         parts.add(part);
+        store.jobs().keepRowsIn(keptRows);
         return part;
     }
 

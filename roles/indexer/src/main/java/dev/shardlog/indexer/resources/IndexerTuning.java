@@ -47,6 +47,11 @@ public record IndexerTuning(
         return (long) ((double) changedBytes * share / bufferBytes);
     }
 
+    /** The most that copies of unchanged rows may take, of what no other use wants. */
+    public long keptRowBytes() {
+        return changedBytes / 2;
+    }
+
     /** The size of the pieces in which files go from one copy to another. */
     public int pieceBytes() {
         return Math.max(4 << 10, packBytes / 16);

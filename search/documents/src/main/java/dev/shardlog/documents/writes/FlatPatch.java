@@ -74,14 +74,14 @@ final class FlatPatch implements LiveValues.Changes {
         if (members == null || !json.isAtEnd()) {
             return null;
         }
-        FlatPatch patch =
-                new FlatPatch(fields, record, members, skeleton, conditions != null && conditions.has(Conditions.SKIP_NOOP));
+        FlatPatch patch = new FlatPatch(
+                fields, record, members, skeleton, conditions != null && conditions.has(Conditions.SKIP_NOOP));
         return patch.merge(new JsonCursor(skeleton, 0)) ? patch.finish(mapping, record) : null;
     }
 
     /** The same for the object of a skeleton that starts at some place. */
-    static @Nullable Amendment applyWithin(FieldTree fields,
-            Mapping mapping, LogRecord record, List<Member> members, byte[] skeleton, int start) {
+    static @Nullable Amendment applyWithin(
+            FieldTree fields, Mapping mapping, LogRecord record, List<Member> members, byte[] skeleton, int start) {
         FlatPatch patch = new FlatPatch(fields, record, members, skeleton, false);
         JsonCursor json = new JsonCursor(skeleton, start);
         patch.put(skeleton, 0, start);

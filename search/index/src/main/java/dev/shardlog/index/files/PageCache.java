@@ -20,7 +20,7 @@ public final class PageCache {
 
     private static final ScopedValue<Boolean> PASSING = ScopedValue.newInstance();
 
-    private long maxBytes;
+    private volatile long maxBytes;
 
     /** The open files. Eviction has reached page {@code hand} of the first. */
     private final SequencedSet<Pages> turns = new LinkedHashSet<>();
@@ -49,12 +49,21 @@ public final class PageCache {
         return PASSING.isBound();
     }
 
-    synchronized long bytes() {
+    public boolean hasBudget() {
+        return maxBytes > 0;
+    }
+
+    public synchronized long bytes() {
         return bytes;
     }
 
-    synchronized Pages open(long fileBytes) {
-        Pages pages = new Pages(Math.toIntExact(Math.ceilDiv(fileBytes, PAGE_BYTES)));
+    Pages open(long fileBytes) {
+        return openPages(Math.toIntExact(Math.ceilDiv(fileBytes, PAGE_BYTES)));
+    }
+
+    /** They may have any size. The caller closes them. */
+    public synchronized Pages openPages(int count) {
+        Pages pages = new Pages(count);
         turns.add(pages);
         return pages;
     }
@@ -72,7 +81,7 @@ public final class PageCache {
     }
 
     /** The pages of one open file. */
-    final class Pages {
+    public final class Pages {
         private final AtomicReferenceArray<byte @Nullable []> table;
         private int held;
 
@@ -80,11 +89,11 @@ public final class PageCache {
             this.table = new AtomicReferenceArray<>(count);
         }
 
-        byte @Nullable [] get(int index) {
+        public byte @Nullable [] get(int index) {
             return table.getAcquire(index);
         }
 
-        void keep(int index, byte[] page) {
+        public void keep(int index, byte[] page) {
             synchronized (PageCache.this) {
                 if (turns.contains(this) && table.compareAndSet(index, null, page)) {
                     held++;
@@ -94,7 +103,7 @@ public final class PageCache {
             }
         }
 
-        void close() {
+        public void close() {
             synchronized (PageCache.this) {
                 for (int index = 0; held > 0; index++) {
                     drop(index);

@@ -86,6 +86,16 @@ public record Row(byte[] bytes) {
         return new String(bytes, KEY, slash() - KEY, UTF_8);
     }
 
+    /** @param scope in ASCII */
+    boolean isIn(String scope) {
+        for (int i = 0; i < scope.length(); i++) {
+            if (bytes[KEY + i] != scope.charAt(i)) {
+                return false;
+            }
+        }
+        return bytes[KEY + scope.length()] == '/';
+    }
+
     public String id() {
         int start = slash() + 1;
         return new String(bytes, start, keyEnd() - start, UTF_8);

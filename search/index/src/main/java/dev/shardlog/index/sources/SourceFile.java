@@ -14,16 +14,17 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 
 /**
- * A segment's documents, in the order of their numbers in Lucene. Only the dictionaries are kept on the heap. The two tables
+ * A segment's documents, in the order of their numbers in Lucene. Only the dictionaries are kept on the heap. The tables
  * are read through the page cache, and the records past it.
  *
  * <pre>
- * | header | records | places | keys | summary | where the summary starts: 8 | footer |
+ * | header | records | places | keys | marks | summary | where the summary starts: 8 | footer |
  *
  * record    | dictionary's number: 1 | the row's length if it is compressed, or 0: 3 | row | compressed text |
  * places    for each record, and for the end of the last: | its start: 5 | its length without the text: 3 |
  * keys      a hash table with linear probing, 4 bytes a slot: | bits of the key's hash | document's number + 1 |
- * summary   the segment's id, counts, the positions, the dictionaries, and since 0.7.0 the {@link Vintage}
+ * marks     since 0.7.0, each row's {@link RowMark}
+ * summary   the segment's id, counts, the positions, the dictionaries, and since 0.7.0 the {@link Vintage} and where the marks start
  * </pre>
  */
 public final class SourceFile implements Closeable {
@@ -40,6 +41,10 @@ public final class SourceFile implements Closeable {
     private final long plainBytes;
     private final long placesAt;
     private final long keysAt;
+
+    /** 0 if it has none. */
+    private final long marksAt;
+
     private final int slots;
     private final int numberMask;
     private final Map<Integer, Long> positions = new TreeMap<>();
@@ -73,6 +78,7 @@ public final class SourceFile implements Closeable {
         this.vintage = in.getFilePointer() < summaryEnd
                 ? new Vintage(in.readVLong(), in.readByte() != 0)
                 : new Vintage(0, hasDictionary());
+        this.marksAt = in.getFilePointer() < summaryEnd ? in.readVLong() : 0;
     }
 
     public Vintage vintage() {
@@ -173,6 +179,11 @@ public final class SourceFile implements Closeable {
         public Row row(int doc) throws IOException {
             long place = placeOf(doc);
             return read(place, lengthOf(place)).row();
+        }
+
+        public RowMark mark(int doc) throws IOException {
+            long at = marksAt + (long) doc * RowMark.BYTES;
+            return marksAt == 0 ? RowMark.NONE : new RowMark(file.readLong(at), file.readLong(at + Long.BYTES));
         }
 
         public Entry entry(int doc) throws IOException {

@@ -23,6 +23,7 @@ public final class SourceWriter implements Closeable {
     private final List<ZstdCompressCtx> compressors = new ArrayList<>();
     private final long[] places;
     private final int[] keys;
+    private final long[] marks;
     private final List<Dictionary> dictionaries = new ArrayList<>();
     private final IdentityHashMap<Dictionary, Integer> numbers = new IdentityHashMap<>();
     private final byte[] header = new byte[SourceFile.HEADER_BYTES];
@@ -36,6 +37,7 @@ public final class SourceWriter implements Closeable {
         this.out = out;
         this.places = new long[documents + 1];
         this.keys = new int[SourceFile.slotsFor(documents)];
+        this.marks = new long[2 * documents];
         dictionaries.add(dictionary);
         compressors.add(dictionary.newCompressor());
     }
@@ -102,6 +104,9 @@ public final class SourceWriter implements Closeable {
         while (keys[slot] != 0) {
             slot = slot + 1 == keys.length ? 0 : slot + 1;
         }
+        RowMark mark = RowMark.of(row, hash);
+        marks[2 * added] = mark.write();
+        marks[2 * added + 1] = mark.sums();
         boolean packs = isWorthPacking(row);
         int length = packs ? pack(row.bytes(), dictionary) : row.bytes().length;
         places[added++] = (out.getFilePointer() << SourceFile.ROW_BITS) | (header.length + length);
@@ -122,6 +127,10 @@ public final class SourceWriter implements Closeable {
         for (int slot : keys) {
             out.writeInt(slot);
         }
+        long marksAt = out.alignFilePointer(Long.BYTES);
+        for (long half : marks) {
+            out.writeLong(half);
+        }
         long summaryAt = out.getFilePointer();
         out.writeString(id);
         out.writeVInt(added);
@@ -139,6 +148,7 @@ public final class SourceWriter implements Closeable {
         }
         out.writeVLong(vintage.sinceMillis());
         out.writeByte((byte) (vintage.borrows() ? 1 : 0));
+        out.writeVLong(marksAt);
         out.writeLong(summaryAt);
         CodecUtil.writeFooter(out);
     }

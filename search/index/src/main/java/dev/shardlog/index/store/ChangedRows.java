@@ -104,6 +104,11 @@ final class ChangedRows {
         return blockOf(groups, doc).has(placeOf(doc));
     }
 
+    /** See {@link RowBlock#seemsToHave}. */
+    boolean seemsToHave(int doc) {
+        return blockOf(groups, doc).seemsToHave(placeOf(doc));
+    }
+
     /** See {@link KeyHints#prefetch}. */
     int touch(int doc, int depth) {
         return blockOf(groups, doc).touch(placeOf(doc), depth);

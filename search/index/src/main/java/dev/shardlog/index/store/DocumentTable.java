@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * {@link PendingDocuments}, or else among the {@link ShownDocuments}. One that is pending may be shown too, in an older state.
  */
 final class DocumentTable implements Documents {
-    private static final int OFFERED_TOGETHER = 64;
     private static final int OFFERED_BYTES = 64 << 10;
 
     /** A document that exists: it is pending, or else it has a place. */
@@ -175,9 +174,7 @@ final class DocumentTable implements Documents {
             learn(mapping, shard);
         }
         if (old != null && row.hasTextOf(old.row)) {
-            LiveValues.Changes changes =
-                    parsed == null || old.place == null ? null : parsed.changesFrom(old.row.skeleton());
-            amend(old, row, mapping, changes != null ? changes : ColumnChanges.between(mapping, old.row, row));
+            amend(old, row, mapping, between(mapping, old.row, row, parsed));
         } else if (old != null && old.pending != null) {
             pending.change(old.pending, row, cut.text());
         } else {
@@ -284,34 +281,55 @@ final class DocumentTable implements Documents {
         return mostInShard - count(shard);
     }
 
-    /** Offers some of a segment's next documents, and returns how many. */
-    int offer(TableSegment segment, int most) throws IOException {
-        int count = Math.min(Math.min(most, OFFERED_TOGETHER), segment.stored.documents() - segment.installed);
-        List<Row> rows = new ArrayList<>(count);
-        List<DocumentKey> keys = new ArrayList<>(count);
-        long bytes = 0;
-        while (rows.size() < count && bytes < OFFERED_BYTES) {
-            Row row = segment.reader.row(segment.installed + rows.size());
-            rows.add(row);
-            keys.add(row.key());
-            bytes += row.bytes().length;
+    /** Offers a page of a segment's next documents, and returns how many. */
+    int offer(TableSegment segment) throws IOException {
+        int first = segment.installed;
+        int count = Math.min(KeptRows.PER_PAGE - first % KeptRows.PER_PAGE, segment.stored.documents() - first);
+        @Nullable Row[] rows = new Row[count];
+        last = null;
+        shown.moveUnchanged(segment, first, rows);
+        for (int done = 0; done < count; ) {
+            done = offerOthers(segment, done, rows);
+        }
+        segment.kept.keep(first, rows);
+        segment.installed += count;
+        return count;
+    }
+
+    /** Offers some of that page's documents that have not moved, and adds their rows. Returns where it has stopped. */
+    private int offerOthers(TableSegment segment, int from, @Nullable Row[] rows) throws IOException {
+        List<Place> places = new ArrayList<>();
+        List<DocumentKey> keys = new ArrayList<>();
+        int next = from;
+        for (long bytes = 0; next < rows.length && bytes < OFFERED_BYTES; next++) {
+            int doc = segment.installed + next;
+            if (!segment.live.get(doc)) {
+                Row row = segment.reader.row(doc);
+                places.add(new Place(segment, doc, row));
+                keys.add(row.key());
+                bytes += row.bytes().length;
+            }
         }
         shown.prefetch(keys);
-        for (int i = 0; i < rows.size(); i++) {
-            offer(segment, rows.get(i), keys.get(i));
+        for (int i = 0; i < places.size(); i++) {
+            Place place = places.get(i);
+            offer(place, keys.get(i));
+            if (segment.live.get(place.doc()) && !segment.changed.has(place.doc()) && KeptRows.isSmall(place.row())) {
+                rows[place.doc() - segment.installed] = place.row();
+            }
         }
-        return rows.size();
+        return next;
     }
 
     /**
-     * Offers a segment's next document. It moves there if its text is that of a state which views may show, and which has been
+     * Offers one of a segment's documents. It moves there if its text is that of a state which views may show, and which has been
      * applied here. So a segment from anywhere, at any time, changes no document.
      */
-    private void offer(TableSegment segment, Row offered, DocumentKey key) throws IOException {
-        last = null;
-        int doc = segment.installed++;
+    private void offer(Place here, DocumentKey key) throws IOException {
+        TableSegment segment = here.segment();
+        int doc = here.doc();
+        Row offered = here.row();
         Pending waiting = pending.get(key);
-        Place here = new Place(segment, doc, offered);
         List<Edit> edits = waiting == null ? null : editsToShow(here, waiting.row);
         Row row;
         if (waiting != null && edits != null) {
@@ -357,7 +375,21 @@ final class DocumentTable implements Documents {
         if (offered.row().isSameAs(wanted) || wanted.scope().equals(Notes.INDEX)) {
             return List.of();
         }
-        return shown.prepare(offered, wanted, mappingOf(wanted.scope()));
+        Mapping mapping = mappingOf(wanted.scope());
+        return mapping == null
+                ? shown.prepare(offered, wanted, null)
+                : shown.prepare(
+                        offered,
+                        mapping,
+                        between(mapping, offered.row(), wanted, parser.parse(mapping, wanted.skeleton())));
+    }
+
+    /** @param parsed the source or the skeleton of the later row, if that is usual */
+    private static LiveValues.Changes between(Mapping mapping, Row before, Row after, @Nullable ParsedSource parsed) {
+        return sink -> {
+            LiveValues.Changes changes = parsed == null ? null : parsed.changesFrom(before.skeleton());
+            (changes != null ? changes : ColumnChanges.between(mapping, before, after)).tell(sink);
+        };
     }
 
     private void learn(Mapping mapping, int shard) {

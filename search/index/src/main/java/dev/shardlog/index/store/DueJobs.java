@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.OutcomeNotes;
+import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.SegmentPlanner.Purpose;
 import java.io.IOException;
 import java.util.List;
@@ -78,6 +79,11 @@ public final class DueJobs {
     public void limit(long mostChangedBytes, long mostBatchBytes) {
         shown.limitChanges(Math.min(mostChangedBytes, options.changedBytes()));
         batchBytes = Math.min(mostBatchBytes, options.batchBytes());
+    }
+
+    /** Has the segments that are installed from now on keep {@linkplain KeptRows their rows} there. Any thread may call. */
+    public void keepRowsIn(PageCache cache) {
+        shown.keepRowsIn(cache);
     }
 
     /** Lowers how many fields a merge may write, or raises that to its option again. Any thread may call. */
@@ -202,7 +208,7 @@ public final class DueJobs {
         TableSegment built =
                 shown.add(requireNonNull(relief(any -> true)).build().get());
         while (!built.isInstalled()) {
-            var _ = table.offer(built, IndexStore.INSTALLED_AT_ONCE);
+            var _ = table.offer(built);
         }
         planner.noteInstalled(built.stored.id());
     }

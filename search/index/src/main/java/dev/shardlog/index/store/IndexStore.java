@@ -347,11 +347,11 @@ public final class IndexStore {
                     .filter(segment -> !segment.isInstalled())
                     .min(Comparator.comparingInt(segment -> segment.stored.documents() - segment.installed))
                     .orElse(null);
-            if (next == null || left == 0) {
+            if (next == null || left <= 0) {
                 return next != null;
             }
             while (left > 0 && !next.isInstalled()) {
-                left -= table.offer(next, left);
+                left -= table.offer(next);
             }
             if (next.isInstalled()) {
                 uninstalled.remove(next.stored.id());
@@ -491,7 +491,7 @@ public final class IndexStore {
         if (!files.isClosed()) {
             files.close();
             IOUtils.closeWhileHandlingException(columns::close);
-            shown.segments().forEach(segment -> IOUtils.closeWhileHandlingException(segment.stored::release));
+            shown.close();
         }
     }
 }

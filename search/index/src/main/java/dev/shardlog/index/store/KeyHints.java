@@ -67,51 +67,60 @@ final class KeyHints {
     @Nullable
     Place find(DocumentKey key) throws IOException {
         long hint = slots[slotOf(key.hash())];
-        TableSegment segment = segmentOf(hint, key);
+        TableSegment segment = segmentOf(hint, key.hash());
         return segment == null ? null : segment.placeAt(docOf(hint), key);
     }
 
-    private @Nullable TableSegment segmentOf(long hint, DocumentKey key) {
-        return hint == 0 || !isFor(hint, key.hash())
-                ? null
-                : segments.get(((int) (hint >>> DOC_BITS) & MOST_SEGMENTS) - 1);
+    private @Nullable TableSegment segmentOf(long hint, long hash) {
+        return hint == 0 || !isFor(hint, hash) ? null : segments.get(((int) (hint >>> DOC_BITS) & MOST_SEGMENTS) - 1);
     }
 
     private static int docOf(long hint) {
         return (int) hint & (SourceFile.MOST_DOCUMENTS - 1);
     }
 
-    /**
-     * Brings what {@link #find} will read into the processor's cache. Each step is taken for all the keys before the next, so
-     * that their misses overlap.
-     */
-    void prefetch(List<DocumentKey> keys) {
+    /** Where some keys were last seen: at a number of a segment, or with no segment, nowhere. */
+    record Guesses(@Nullable TableSegment[] segments, int[] docs) {}
+
+    /** Each step is taken for all the keys before the next, so that their misses of the processor's cache overlap. */
+    Guesses guess(long[] hashes) {
         long sum = 0;
-        for (DocumentKey key : keys) {
-            int first = firstSlotOf(key.hash());
+        for (long hash : hashes) {
+            int first = firstSlotOf(hash);
             sum += slots[first] + slots[first + WAYS - 1];
         }
-        TableSegment[] places = new TableSegment[keys.size()];
-        int[] docs = new int[keys.size()];
-        int count = 0;
-        for (DocumentKey key : keys) {
-            long hint = slots[slotOf(key.hash())];
-            TableSegment segment = segmentOf(hint, key);
+        touched = sum;
+        Guesses guesses = new Guesses(new TableSegment[hashes.length], new int[hashes.length]);
+        for (int i = 0; i < hashes.length; i++) {
+            long hint = slots[slotOf(hashes[i])];
+            TableSegment segment = segmentOf(hint, hashes[i]);
             if (segment != null && docOf(hint) < segment.live.length()) {
-                places[count] = segment;
-                docs[count++] = docOf(hint);
+                guesses.segments[i] = segment;
+                guesses.docs[i] = docOf(hint);
             }
         }
+        return guesses;
+    }
+
+    /** Brings what {@link #find} will read into that cache, in the same way. */
+    void prefetch(List<DocumentKey> keys) {
+        long[] hashes = new long[keys.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = keys.get(i).hash();
+        }
+        Guesses guesses = guess(hashes);
+        long sum = 0;
         for (int depth = 0; depth < DEPTH; depth++) {
-            for (int i = 0; i < count; i++) {
-                sum += places[i].touch(docs[i], depth);
+            for (int i = 0; i < hashes.length; i++) {
+                TableSegment segment = guesses.segments[i];
+                sum += segment == null ? 0 : segment.touch(guesses.docs[i], depth);
             }
         }
         touched = sum;
     }
 
     /** @param documents how many are live in all */
-    void note(DocumentKey key, TableSegment segment, int doc, long documents) {
+    void note(long hash, TableSegment segment, int doc, long documents) {
         if (segment.number == 0) {
             return;
         }
@@ -119,7 +128,7 @@ final class KeyHints {
         if (Math.min(used, documents) > slots.length * 0.6 && 2L * slots.length <= mostSlots) {
             grow();
         }
-        put((key.hash() & (-1L << PLACE_BITS)) | ((long) segment.number << DOC_BITS) | doc);
+        put((hash & (-1L << PLACE_BITS)) | ((long) segment.number << DOC_BITS) | doc);
     }
 
     private void grow() {

@@ -97,10 +97,15 @@ final class RowBlock {
         }
         int last = records.length - 1;
         int sum = records[Math.min(end, last)];
-        for (int line = 0; line < USUAL_LINES; line++) {
+        for (int line = 0; line < USUAL_LINES && seemsToHave(place); line++) {
             sum += records[Math.min(newest[place] + line * LINE_BYTES, last)];
         }
         return sum;
+    }
+
+    /** Like {@link #has}, but reads no record, so it is also true of a row that was removed, and false of a large one. */
+    boolean seemsToHave(int place) {
+        return newest[place] != 0;
     }
 
     boolean has(int place) {

@@ -3,8 +3,10 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.LiveValues;
 import dev.shardlog.index.columns.LiveColumns;
+import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.RowMark;
 import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What the next view will show: the segments, in which a key is live at most once, with their rows and columns kept in step. */
@@ -29,6 +32,7 @@ final class ShownDocuments {
     /** By scope, how many live documents are {@linkplain Schema#SET_ASIDE set aside}. */
     private final Map<String, Long> setAside = new TreeMap<>();
 
+    private volatile PageCache forRows = new PageCache(0);
     private long liveCount;
     private long changedBytes;
     private boolean unpublished;
@@ -44,6 +48,19 @@ final class ShownDocuments {
     void limitChanges(long bytes) {
         mostChangedBytes = bytes;
         columns.limit(bytes);
+    }
+
+    /** For the segments that are added from now on. Any thread may call. */
+    void keepRowsIn(PageCache cache) {
+        forRows = cache;
+    }
+
+    /** Gives up its references to the segments. */
+    void close() {
+        for (TableSegment segment : segments) {
+            segment.kept.close();
+            IOUtils.closeWhileHandlingException(segment.stored::release);
+        }
     }
 
     long mostChangedBytes() {
@@ -66,7 +83,7 @@ final class ShownDocuments {
 
     /** Takes over the caller's reference. None of its documents is live yet. */
     TableSegment add(StoredSegment stored) throws IOException {
-        TableSegment segment = new TableSegment(stored);
+        TableSegment segment = new TableSegment(stored, forRows);
         columns.add(stored.columns());
         segments.add(segment);
         hints.add(segment);
@@ -82,6 +99,7 @@ final class ShownDocuments {
             if (segment.liveCount == 0 && segment.isInstalled()) {
                 segments.remove(i);
                 hints.drop(segment);
+                segment.kept.close();
                 columns.drop(segment.stored.columns());
                 dropped.add(segment.stored);
                 unpublished = true;
@@ -114,7 +132,41 @@ final class ShownDocuments {
 
     /** Makes the next {@link #find} of a live document quick. */
     void noteKey(DocumentKey key, TableSegment segment, int doc) {
-        hints.note(key, segment, doc, liveCount);
+        hints.note(key.hash(), segment, doc, liveCount);
+    }
+
+    /**
+     * Moves those of a segment's documents there which are shown elsewhere with the very same row, as most of a merge's are. It goes by
+     * their {@link RowMark}s, and may leave out any.
+     *
+     * @param rows one for each document. It takes those that were at hand
+     */
+    void moveUnchanged(TableSegment segment, int from, @Nullable Row[] rows) throws IOException {
+        int count = rows.length;
+        RowMark[] marks = new RowMark[count];
+        long[] hashes = new long[count];
+        for (int i = 0; i < count; i++) {
+            marks[i] = segment.reader.mark(from + i);
+            hashes[i] = marks[i].keyHash();
+        }
+        KeyHints.Guesses guesses = hints.guess(hashes);
+        for (int i = 0; i < count; i++) {
+            TableSegment old = guesses.segments()[i];
+            int oldDoc = guesses.docs()[i];
+            if (old == null
+                    || !old.live.get(oldDoc)
+                    || old.stored.isSetAside(oldDoc)
+                    || segment.stored.isSetAside(from + i)) {
+                continue;
+            }
+            Row row = old.rowAtHand(oldDoc);
+            if (old.shows(oldDoc, row, marks[i])) {
+                rows[i] = row != null && KeptRows.isSmall(row) ? row : null;
+                kill(old, oldDoc);
+                revive(segment, from + i);
+                hints.note(hashes[i], segment, from + i, liveCount);
+            }
+        }
     }
 
     /** Makes a document live for the first time, with the row that it was indexed with. */

@@ -1,7 +1,9 @@
 package dev.shardlog.index.store;
 
+import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.RowMark;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.IOException;
 import org.apache.lucene.util.FixedBitSet;
@@ -19,6 +21,7 @@ final class TableSegment {
     final StoredSegment stored;
     final FixedBitSet live;
     final ChangedRows changed;
+    final KeptRows kept;
     final SourceFile.Reader reader;
 
     int liveCount;
@@ -49,11 +52,12 @@ final class TableSegment {
     private @Nullable Row found;
     private final SourceFile.Candidate hasKey = this::hasKey;
 
-    TableSegment(StoredSegment segment) throws IOException {
+    TableSegment(StoredSegment segment, PageCache forRows) throws IOException {
         this.stored = segment;
         this.live = new FixedBitSet(segment.documents());
         this.changed = segment.changed();
         this.reader = segment.sources().newReader();
+        this.kept = new KeptRows(forRows, segment.documents());
     }
 
     boolean isInstalled() {
@@ -82,8 +86,15 @@ final class TableSegment {
     }
 
     Row rowOf(int doc) throws IOException {
-        Row row = changed.get(doc);
+        Row row = rowAtHand(doc);
         return row != null ? row : reader.row(doc);
+    }
+
+    /** The same, or null if that takes a read of the file. */
+    @Nullable
+    Row rowAtHand(int doc) {
+        Row row = changed.get(doc);
+        return row != null ? row : kept.get(doc);
     }
 
     @Nullable
@@ -100,6 +111,15 @@ final class TableSegment {
         return doc < live.length() && hasKey(doc) && found != null ? new Place(this, doc, found) : null;
     }
 
+    /**
+     * Whether a live document has the row with this mark.
+     *
+     * @param row its {@link #rowAtHand}
+     */
+    boolean shows(int doc, @Nullable Row row, RowMark mark) throws IOException {
+        return row == null ? mark.matches(reader.mark(doc)) : mark.isOf(row);
+    }
+
     private boolean hasKey(int doc) throws IOException {
         found = live.get(doc) ? rowOf(doc) : null;
         return found != null && sought != null && found.has(sought);
@@ -107,7 +127,11 @@ final class TableSegment {
 
     /** See {@link KeyHints#prefetch}. */
     long touch(int doc, int depth) {
-        return changed.touch(doc, depth) + (depth == 0 ? live.getBits()[doc / Long.SIZE] : 0);
+        long sum = changed.touch(doc, depth);
+        if (depth == 0) {
+            sum += live.getBits()[doc / Long.SIZE] + (unsaved == null ? 0 : unsaved.getBits()[doc / Long.SIZE]);
+        }
+        return depth == 0 || changed.seemsToHave(doc) ? sum : sum + kept.touch(doc, depth > 1);
     }
 
     void noteUnsaved(int doc) {

@@ -27,6 +27,7 @@ final class Copy {
     /** By key, the seq_no that the last view showed. */
     final Map<String, Long> shown = new HashMap<>();
 
+    final PageCache keptRows = new PageCache(16 << 10);
     final List<Integer> shards;
     IndexStore store;
     long[] applied;
@@ -79,6 +80,8 @@ final class Copy {
             IndexFiles.keepOnly(folder, Set.of());
         }
         store = IndexStore.open(folder, options());
+        // Few enough rows fit that they are evicted all the time.
+        store.jobs().keepRowsIn(keptRows);
         applied = store.positions().clone();
         notes = shards.stream()
                 .map(shard -> new Notes(store.documents(), shard, applied[shards.indexOf(shard)]))

@@ -105,6 +105,7 @@ final class SteadyCopy {
                         tuning.changedBytes(),
                         100_000,
                         StoreOptions.MOST_DOCUMENTS));
+        store.jobs().keepRowsIn(new PageCache(tuning.keptRowBytes()));
         this.applier = new Applier(new Partition(0, all, List.of("indexer-1")), store, mappings);
         applier.limitMemory(tuning.bufferBytes() / 2, 0);
         this.next = store.positions().clone();
