@@ -11,17 +11,20 @@ import dev.shardlog.runtime.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Keeps hot shards on different writers, and evens out the writers' weights, which {@link Heat} gives. */
 final class Balancer {
@@ -111,10 +114,22 @@ final class Balancer {
             }
         }
         List<MemberCommand.Assign.Move> moves = new ArrayList<>();
+        Homes homes = new Homes(state);
         // Hot shards move only to part from each other. The rest then make room around them.
-        level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, canTake, moves);
-        level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, canTake, moves);
-        return moves;
+        level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, homes, canTake, moves);
+        level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, homes, canTake, moves);
+        boolean isNew = state.shards().stream().allMatch(shard -> shard.chain().open() == null);
+        return isNew && !moves.isEmpty() && homes.are(hands.keySet()) ? homeward(state, homes, canTake) : moves;
+    }
+
+    /** Writers join a new cluster one by one, which scatters the shards. Until one is written to, gathering them costs nothing. */
+    private static List<MemberCommand.Assign.Move> homeward(
+            ClusterState state, Homes homes, BiPredicate<Shard, String> canTake) {
+        return state.shards().stream()
+                .filter(shard -> !shard.owner().equals(homes.of(shard)) && canTake.test(shard, homes.of(shard)))
+                .map(shard -> new MemberCommand.Assign.Move(
+                        shard.number(), shard.chain().epoch(), homes.of(shard)))
+                .toList();
     }
 
     /** Each move adds 1 to the measure of the writer with the least, so it ends, and no move is ever undone. */
@@ -122,6 +137,7 @@ final class Balancer {
             Collection<Hand> hands,
             Function<Hand, Deque<Shard>> movable,
             ToLongFunction<Hand> measure,
+            Homes homes,
             BiPredicate<Shard, String> canTake,
             List<MemberCommand.Assign.Move> moves) {
         Comparator<Hand> order = Comparator.comparingLong(measure).thenComparingLong(hand -> hand.weight);
@@ -140,8 +156,9 @@ final class Balancer {
             if (lighter.isEmpty()) {
                 return;
             }
-            Shard moved = movable.apply(most).removeLast();
+            Shard moved = choose(movable.apply(most), most, lighter, homes);
             lighter.stream()
+                    .sorted(Comparator.comparing(heir -> !heir.writer.equals(homes.of(moved))))
                     .filter(heir -> canTake.test(moved, heir.writer))
                     .findFirst()
                     .ifPresent(heir -> {
@@ -151,6 +168,20 @@ final class Balancer {
                                 moved.number(), moved.chain().epoch(), heir.writer));
                     });
         }
+    }
+
+    /** Takes out the last shard that can go home, or else the last that is not at home, or else the last. */
+    private static Shard choose(Deque<Shard> movable, Hand giver, List<Hand> lighter, Homes homes) {
+        if (homes.of(movable.getLast()).isEmpty()) {
+            return movable.removeLast();
+        }
+        Set<String> heirs = lighter.stream().map(hand -> hand.writer).collect(Collectors.toSet());
+        Shard chosen = Collections.min(
+                movable.reversed(),
+                Comparator.comparingInt(
+                        shard -> heirs.contains(homes.of(shard)) ? 0 : giver.writer.equals(homes.of(shard)) ? 2 : 1));
+        movable.removeIf(shard -> shard.number() == chosen.number());
+        return chosen;
     }
 
     private static boolean isMovable(Shard shard) {
