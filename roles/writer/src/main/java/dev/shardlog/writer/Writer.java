@@ -135,7 +135,7 @@ public final class Writer {
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
-        this.pacer = new FeedPacer(loop, network, metadata, shards, tuning.unreleasedBytes() / 4);
+        this.pacer = new FeedPacer(loop, network, metadata, shards);
         this.budget = new WriteBudget(shards, contacts, new PlaceTrials(loop, backends), tuning.unreleasedBytes());
         this.intake = new Intake(loop, metadata, shards, budget, pacer, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
@@ -161,7 +161,7 @@ public final class Writer {
                 (append, early) -> beat.count(
                         1 + append.entries().length / CALLER_BYTES, intake.append(aliases.screened(append), early)));
         new DetourServer(served, metadata, contacts, presence.name()).serve();
-        aliases.serve(served, pacer::turnAway);
+        aliases.serve(served);
         served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
         served.serve(Fetch.class, tails::fetch);
         served.serve(ConfirmTails.class, tails::confirm);
@@ -301,7 +301,7 @@ public final class Writer {
         // A failover can double the tables at once, and waits for no request.
         long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));
         long mappingBytes = HeapPlan.bytesOfMetadata(metadata.state().values().size());
-        inPool.hold(tuning.cacheBytes() + tableBytes + mappingBytes + unreleasedBytes + pacer.waitingBytes());
+        inPool.hold(tuning.cacheBytes() + tableBytes + mappingBytes + unreleasedBytes);
         figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
@@ -361,7 +361,6 @@ public final class Writer {
             OwnedShard owned = shards.get(log.shard());
             if (owned != null) {
                 owned.meter.logged(batch.block().span(), batch.block().size());
-                owned.releases.add(batch.position(), loop.awakeNs());
                 LeadIn leadIn = owned.leadIn();
                 if (leadIn != null) {
                     leadIn.copy(batch.block());

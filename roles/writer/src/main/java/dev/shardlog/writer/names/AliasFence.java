@@ -18,7 +18,6 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Failure;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +79,7 @@ public final class AliasFence {
         this.notices = new SequenceNotices(loop, metadata::nowMicros);
     }
 
-    /** @param inquired hears of a producer before anyone is told its last entries */
-    public void serve(Network network, Consumer<ProducerId> inquired) {
+    public void serve(Network network) {
         network.serve(
                 Aliases.Lookup.class,
                 lookup -> lookup.current().overlaps(held)
@@ -90,12 +87,7 @@ public final class AliasFence {
                         : completedFuture(pageFrom(lookup.from())));
         network.serve(HoldNames.class, hold -> completedFuture(hold(hold)));
         network.serve(ReleaseNames.class, release -> completedFuture(release(release)));
-        network.serve(LastEntries.class, asked -> {
-            if (!asked.shards().isEmpty()) {
-                inquired.accept(asked.producer());
-            }
-            return completedFuture(find(asked));
-        });
+        network.serve(LastEntries.class, asked -> completedFuture(find(asked)));
     }
 
     /** Call it in the same turn that gives up the shards which this state has taken away, or a refusal would not bind their next owner. */

@@ -6,7 +6,6 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -41,7 +40,7 @@ public final class FeedPacer {
     private long limitedShards;
     private long pacedEntries;
 
-    public FeedPacer(Loop loop, Network network, Metadata metadata, OwnedShards shards, long mostWaitingBytes) {
+    public FeedPacer(Loop loop, Network network, Metadata metadata, OwnedShards shards) {
         this.loop = loop;
         this.network = network;
         this.metadata = metadata;
@@ -85,13 +84,6 @@ public final class FeedPacer {
             nextPoll.cancel();
             nextPoll = loop.schedule(SHORT_PERIOD, this::poll);
         }
-    }
-
-    /** No entry waits here. */
-    public void turnAway(ProducerId producer) {}
-
-    public long waitingBytes() {
-        return 0;
     }
 
     public void report(Map<String, Long> figures) {

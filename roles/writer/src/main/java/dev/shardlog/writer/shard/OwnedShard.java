@@ -15,7 +15,6 @@ import dev.shardlog.writer.intake.TableBudget;
 import dev.shardlog.writer.intake.WriteBudget;
 import dev.shardlog.writer.names.AliasFence;
 import dev.shardlog.writer.pacing.FeedCredit;
-import dev.shardlog.writer.pacing.ReleaseTimes;
 import dev.shardlog.writer.pacing.TurnLine;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,6 @@ public final class OwnedShard {
     public final int epoch;
     public final StallTimer progress;
     public final TurnLine line = new TurnLine();
-    public final ReleaseTimes releases = new ReleaseTimes();
 
     /** Shared with the others of its partition, from the pacer's next poll. */
     public FeedCredit credit = new FeedCredit(0);
