@@ -32,11 +32,13 @@ public final class Join {
         }
     }
 
+    private final String index;
     private final SearchedSegment parents;
     private final SearchedSegment children;
     private final Links links;
 
-    private Join(SearchedSegment parents, SearchedSegment children, Links links) {
+    private Join(String index, SearchedSegment parents, SearchedSegment children, Links links) {
+        this.index = index;
         this.parents = parents;
         this.children = children;
         this.links = links;
@@ -44,20 +46,25 @@ public final class Join {
 
     /** Null if none of these parents has a child at the path. */
     public static @Nullable Join of(SearchedSegment parents, String index, String path) throws IOException {
+        Join last = parents.lastJoin;
+        if (last != null && last.children.path().equals(path) && last.index.equals(index)) {
+            return last;
+        }
         String field = Schema.scoped(index, path);
         String countField = Schema.descendantsOf(field, parents.path());
         SearchedSegment children = NestedObjects.liesWithin(path, parents.path()) && parents.mayHave(countField)
                 ? parents.at(index, path)
                 : null;
-        return children == null
-                ? null
-                : new Join(
-                        parents,
-                        children,
-                        parents.kept(
-                                new CacheKey(countField),
-                                () -> load(parents.reader(), countField, children.reader(), field),
-                                Links::bytes));
+        if (children == null) {
+            return null;
+        }
+        Links links = parents.kept(
+                new CacheKey(countField),
+                () -> load(parents.reader(), countField, children.reader(), field),
+                Links::bytes);
+        Join join = new Join(index, parents, children, links);
+        parents.lastJoin = join;
+        return join;
     }
 
     /** The same from the other end. */
@@ -91,7 +98,7 @@ public final class Join {
 
     /** The same links, to another instant of the children. */
     Join withChildren(SearchedSegment other) {
-        return new Join(parents, other, links);
+        return new Join(index, parents, other, links);
     }
 
     public SearchedSegment parents() {

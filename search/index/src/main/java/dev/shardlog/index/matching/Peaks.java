@@ -17,8 +17,11 @@ record Peaks(int[] docs, char[] kinds, long others) {
     /** Higher frequencies count as this one in choosing them. */
     private static final int FREQUENCIES = 8;
 
-    /** @param similarity only chooses the documents, so the bounds hold for any other */
-    static Peaks of(int[] docs, char[] kinds, Similarity.SimScorer similarity) {
+    /**
+     * @param words of the term's bitset
+     * @param similarity only chooses the documents, so the bounds hold for any other
+     */
+    static Peaks of(long[] words, char[] kinds, Similarity.SimScorer similarity) {
         int[] counts = new int[Postings.kindOf(FREQUENCIES + 1, 0)];
         LongArrayList byScore = new LongArrayList();
         for (char kind : kinds) {
@@ -42,13 +45,25 @@ record Peaks(int[] docs, char[] kinds, long others) {
         }
 
         Peaks peaks = new Peaks(new int[size], new char[size], others);
-        for (int place = 0, next = 0; next < size; place++) {
+        // The word in hand has the places from the first on.
+        for (int place = 0, next = 0, word = 0, first = 0; next < size; place++) {
             if (best[roughOf(kinds[place])]) {
-                peaks.docs[next] = docs[place];
+                for (; first + Long.bitCount(words[word]) <= place; word++) {
+                    first += Long.bitCount(words[word]);
+                }
+                peaks.docs[next] = word * Long.SIZE + nthBitOf(words[word], place - first);
                 peaks.kinds[next++] = kinds[place];
             }
         }
         return peaks;
+    }
+
+    private static int nthBitOf(long word, int n) {
+        long rest = word;
+        for (int i = 0; i < n; i++) {
+            rest &= rest - 1;
+        }
+        return Long.numberOfTrailingZeros(rest);
     }
 
     private static int roughOf(int kind) {

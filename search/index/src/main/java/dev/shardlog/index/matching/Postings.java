@@ -27,6 +27,9 @@ public final class Postings {
     /** A list of this many is quick in a segment of any size. */
     private static final int FEW = 32;
 
+    /** Up to this many documents are all peaks, since reading them takes less than choosing. */
+    private static final int FEW_FOR_PEAKS = 128;
+
     /** Of its own objects and those of its peaks. */
     private static final int OBJECT_BYTES = 192;
 
@@ -215,14 +218,18 @@ public final class Postings {
         }
         Peaks known = peaks;
         if (known == null) {
-            known = Peaks.of(listed(), kinds, similarity);
+            known = kinds.length <= FEW_FOR_PEAKS
+                    ? new Peaks(listed(), kinds, Ceiling.EMPTY)
+                    : Peaks.of(((DocSet.Marked) docs).bits().getBits(), kinds, similarity);
             peaks = known;
         }
         return known;
     }
 
     long bytes() {
-        long ofPeaks = docs instanceof DocSet.Marked ? 6L * kinds.length / Peaks.SHARE : 0;
+        long ofPeaks = docs instanceof DocSet.Marked
+                ? 6L * kinds.length / Peaks.SHARE + 4L * Math.min(kinds.length, FEW_FOR_PEAKS)
+                : 0;
         long arrays = docs.bytes() + 2L * kinds.length + 4L * ranks.length + 8L * highPlaces.length + ofPeaks;
         return docs.count() == 0 ? 0 : OBJECT_BYTES + arrays;
     }

@@ -42,6 +42,10 @@ public final class SearchedSegment {
     /** Threads may race for it. */
     private @Nullable Known fields;
 
+    /** A search mostly filters and sorts by one path. Threads may race for it. */
+    @Nullable
+    Join lastJoin;
+
     private final SearchedSegment root;
     private final String path;
     /** Of the root alone. See {@link #kept}. */

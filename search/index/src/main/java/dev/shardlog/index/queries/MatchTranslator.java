@@ -130,6 +130,9 @@ final class MatchTranslator {
     private static Clause blended(
             Translator translator, List<Term> terms, List<Float> boosts, float tieBreaker, boolean scored)
             throws IOException {
+        if (terms.size() == 1) {
+            return translator.termClause(terms.getFirst(), boosts.getFirst(), scored);
+        }
         NavigableSet<Long> frequencies = new TreeSet<>();
         for (Term term : terms) {
             frequencies.add(scored ? translator.vocabulary().frequency(term) : 0);
@@ -144,7 +147,7 @@ final class MatchTranslator {
         List<Clause> any = new ArrayList<>();
         for (int i = 0; i < terms.size(); i++) {
             Term term = terms.get(i);
-            float factor = scored && terms.size() > 1
+            float factor = scored
                     ? translator
                             .vocabulary()
                             .reweigh(
@@ -162,6 +165,6 @@ final class MatchTranslator {
                     : 1;
             any.add(translator.termClause(term, boosts.get(i) * factor, scored));
         }
-        return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, tieBreaker);
+        return new DisMaxClause(any, tieBreaker);
     }
 }

@@ -31,32 +31,39 @@ final class FieldSize {
 
     private record Count(FixedBitSet live, long documents, long words) {}
 
-    private final String field;
     private final int maxDoc;
 
-    /** By document, where only the postings tell: for a keyword with no column, and the long texts that release 0.3.0 indexed. */
-    private final @Nullable PackedLongValues counted;
+    /** By document. */
+    private final PackedLongValues lengths;
 
     private volatile Count last;
 
     FieldSize(LeafReader segment, String field) throws IOException {
         Terms terms = Terms.getTerms(segment, field);
-        this.field = field;
+        PackedLongValues stored = storedLengths(segment, field, terms);
         this.maxDoc = segment.maxDoc();
-        this.counted = hasAllLengths(segment, field, terms) ? null : countWords(terms, maxDoc);
-        this.last = new Count(new FixedBitSet(maxDoc), 0, 0);
+        this.lengths = stored != null ? stored : countWords(terms, maxDoc);
+        long documents = 0;
+        for (PackedLongValues.Iterator each = lengths.iterator(); each.hasNext(); ) {
+            documents += Long.signum(each.next());
+        }
+        FixedBitSet all = new FixedBitSet(maxDoc);
+        all.set(0, maxDoc);
+        this.last = new Count(all, documents, terms.getSumTotalTermFreq());
     }
 
-    private static boolean hasAllLengths(LeafReader segment, String field, Terms terms) throws IOException {
-        if (segment.getNormValues(field) == null) {
-            return segment.getSortedSetDocValues(field) != null;
-        }
-        Lengths lengths = lengthsIn(segment, field);
+    /** Null where only the postings tell: for a keyword with no column, and the long texts that release 0.3.0 indexed. */
+    private static @Nullable PackedLongValues storedLengths(LeafReader segment, String field, Terms terms)
+            throws IOException {
+        Lengths stored = lengthsIn(segment, field);
+        PackedLongValues.Builder packed = PackedLongValues.packedBuilder(PackedInts.COMPACT);
         long words = 0;
         for (int doc = 0; doc < segment.maxDoc(); doc++) {
-            words += lengths.of(doc);
+            long length = stored.of(doc);
+            packed.add(length);
+            words += length;
         }
-        return words == terms.getSumTotalTermFreq();
+        return words == terms.getSumTotalTermFreq() ? packed.build() : null;
     }
 
     private static PackedLongValues countWords(Terms terms, int maxDoc) throws IOException {
@@ -74,29 +81,31 @@ final class FieldSize {
     }
 
     long bytes() {
-        return maxDoc / Byte.SIZE + (counted == null ? 0 : counted.ramBytesUsed());
+        return maxDoc / Byte.SIZE + lengths.ramBytesUsed();
     }
 
     /** @param live is never changed */
     @SuppressWarnings("ReferenceEquality")
-    Statistics.Size among(LeafReader segment, FixedBitSet live) throws IOException {
+    Statistics.Size among(FixedBitSet live) {
         Count count = last;
         if (count.live() != live) {
-            count = recount(counted != null ? counted::get : lengthsIn(segment, field), count, live);
+            count = recount(count, live);
             last = count;
         }
         return new Statistics.Size(count.documents(), count.words());
     }
 
-    private static Count recount(Lengths lengths, Count before, FixedBitSet live) throws IOException {
+    private Count recount(Count before, FixedBitSet live) {
         long documents = before.documents();
         long words = before.words();
         long[] then = before.live().getBits();
         long[] now = live.getBits();
-        for (int word = 0; word < FixedBitSet.bits2words(live.length()); word++) {
+        int end = FixedBitSet.bits2words(maxDoc);
+        for (int word = 0, same; (same = Arrays.mismatch(then, word, end, now, word, end)) >= 0; word++) {
+            word += same;
             for (long changed = then[word] ^ now[word]; changed != 0; changed &= changed - 1) {
                 int doc = word * Long.SIZE + Long.numberOfTrailingZeros(changed);
-                long length = live.get(doc) ? lengths.of(doc) : -lengths.of(doc);
+                long length = live.get(doc) ? lengths.get(doc) : -lengths.get(doc);
                 documents += Long.signum(length);
                 words += length;
             }

@@ -128,7 +128,7 @@ final class LiveCounts {
             return whole;
         }
         return segment.cached(new SizeKey(field), () -> new FieldSize(segment.reader(), field), FieldSize::bytes)
-                .among(segment.reader(), segment.leaf().live());
+                .among(segment.leaf().live());
     }
 
     /** The live documents whose values of a field may have changed, rising. */

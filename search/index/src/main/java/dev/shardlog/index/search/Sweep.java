@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** One thread's pass through segments, which counts the matches of a query, keeps the first, and notes them for aggregations. */
 final class Sweep {
     /** The first windows are short, since nothing can be ruled out until there are hits to beat. */
-    private static final int FIRST_WINDOW = 1 << 12;
+    private static final int FIRST_WINDOW = 1 << 10;
+
+    /** Each is this many times as long as the one before, up to the longest. */
+    private static final int GROWTH = 8;
 
     /** With more than one document in this many to visit, it pays to rule documents out before matching them. */
     private static final int BROAD = 32;
@@ -76,7 +79,7 @@ final class Sweep {
                 doc = window.end() < maxDoc ? matcher.next(window.end()) : maxDoc) {
             int base = doc & -Long.SIZE;
             window.reset(base, (int) Math.min((long) base + span, maxDoc));
-            span = Math.min(2 * span, Window.MOST_DOCS);
+            span = Math.min(GROWTH * span, Window.MOST_DOCS);
             boolean counts =
                     total <= Math.max(search.page().countUpTo(), search.page().top());
             boolean findsAll = counts || scoresAll || !search.aggregations().isEmpty();

@@ -93,11 +93,12 @@ final class TermCounter implements Vocabulary {
     public long frequency(Term term) throws IOException {
         measure(term.field());
         Map<String, Long> known = found.frequencies().computeIfAbsent(term.field(), field -> new TreeMap<>());
-        Long frequency = known.get(term.text());
+        String text = term.text();
+        Long frequency = known.get(text);
         if (frequency == null) {
-            budget.keep(Statistics.bytesOf(term.text()));
+            budget.keep(Statistics.bytesOf(text));
             frequency = LiveCounts.frequency(segments, term);
-            known.put(term.text(), frequency);
+            known.put(text, frequency);
         }
         return frequency;
     }

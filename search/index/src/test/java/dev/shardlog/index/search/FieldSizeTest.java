@@ -35,7 +35,7 @@ class FieldSizeTest {
                 LeafReader segment = index.leaves().getFirst().reader();
                 FixedBitSet live = new FixedBitSet(lengths.length);
                 live.set(lengths.length - 1);
-                return new FieldSize(segment, "shop/about").among(segment, live).words();
+                return new FieldSize(segment, "shop/about").among(live).words();
             }
         }
     }
