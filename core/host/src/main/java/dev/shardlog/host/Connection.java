@@ -70,7 +70,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         if (!proved.getAsBoolean()) {
             close(Failure.unknown("the secret or the authority that the connection was opened with has been replaced"));
         } else if (!closed) {
-            handshakeTimer = loop.schedule(RECHECK, () -> recheck(proved));
+            handshakeTimer = loop.schedule(loop.pauseOf(RECHECK), () -> recheck(proved));
         }
     }
 

@@ -150,6 +150,20 @@ public final class EventLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public Duration pauseOf(Duration period) {
+        return Duration.ofNanos(pauseNs(period.toNanos(), nowNs()));
+    }
+
+    /**
+     * An idle node spends most of its time on waking up. So periodic tasks drift onto the multiples of their periods, where they share
+     * wake-ups. All periods are stretched alike, which leaves room to catch up without ever cutting a pause short.
+     */
+    static long pauseNs(long periodNs, long nowNs) {
+        long stretchedNs = Math.max(1, periodNs + periodNs / 32);
+        return Math.max(periodNs, stretchedNs - Math.floorMod(nowNs, stretchedNs));
+    }
+
+    @Override
     public void fail(Throwable cause) {
         if (stopped.compareAndSet(false, true)) {
             onFatal.accept(cause);

@@ -1,5 +1,6 @@
 package dev.shardlog.host;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.runtime.Failure;
@@ -24,6 +25,21 @@ class EventLoopTest {
     @AfterEach
     void close() {
         loop.close();
+    }
+
+    @Test
+    void periodicTasksDriftOntoSharedWakeUpsAndNoPauseIsCutShort() {
+        long shortNs = Duration.ofMillis(25).toNanos();
+        for (long periodNs : new long[] {shortNs, 3 * shortNs, 40 * shortNs}) {
+            long nowNs = -987_654_321_123L;
+            for (int run = 0; run < 40; run++) {
+                nowNs += 100_000;
+                long pauseNs = EventLoop.pauseNs(periodNs, nowNs);
+                assertThat(pauseNs).isBetween(periodNs, periodNs * 33 / 32);
+                nowNs += pauseNs;
+            }
+            assertThat(nowNs % (shortNs * 33 / 32)).isZero();
+        }
     }
 
     @Test

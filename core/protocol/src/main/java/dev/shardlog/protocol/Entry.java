@@ -229,13 +229,29 @@ public final class Entry {
         int indexBytes = Byte.toUnsignedInt(array[start + 1]);
         int idBytes = charAt(start + 2);
         WriteRules.checkIdSize(idBytes);
-        String index = new String(array, start + WRITE_HEADER_BYTES, indexBytes, UTF_8);
-        String id = new String(array, start + WRITE_HEADER_BYTES + indexBytes, idBytes, UTF_8);
-        WriteRules.checkDocumentSize(id, Bytes.getInt(array, start + 4));
-        int home = Write.shardOf(index, id, shards);
+        int indexAt = start + WRITE_HEADER_BYTES;
+        byte[] key = new byte[indexBytes + 1 + idBytes];
+        System.arraycopy(array, indexAt, key, 0, indexBytes);
+        key[indexBytes] = '/';
+        System.arraycopy(array, indexAt + indexBytes, key, indexBytes + 1, idBytes);
+        int docBytes = Bytes.getInt(array, start + 4);
+        if (isAscii(key) && docBytes <= Limits.DOCUMENT_BYTES && Write.shardOf(key, shards) == shard()) {
+            return;
+        }
+        String id = new String(key, indexBytes + 1, idBytes, UTF_8);
+        WriteRules.checkDocumentSize(id, docBytes);
+        int home = Write.shardOf(new String(key, 0, indexBytes, UTF_8), id, shards);
         if (home != shard()) {
             throw Failure.invalid("document '" + id + "' belongs to shard " + home + ", not " + shard());
         }
+    }
+
+    private static boolean isAscii(byte[] bytes) {
+        int all = 0;
+        for (byte each : bytes) {
+            all |= each;
+        }
+        return all >= 0;
     }
 
     /** Refuses the ops that only the cluster logs. It reads only the writes' headers, and may come before {@link #verify}. */

@@ -75,7 +75,11 @@ public record Write(Op op, String index, String id, byte[] doc, byte[] condition
 
     /** The shard of a document. Stored data depends on this function, so it never changes. */
     public static int shardOf(String index, String id, int shards) {
-        byte[] key = (index + '/' + id).getBytes(UTF_8);
+        return shardOf((index + '/' + id).getBytes(UTF_8), shards);
+    }
+
+    /** @param key the index, a slash and the id */
+    static int shardOf(byte[] key, int shards) {
         // A CRC is linear, so ids that count upward need mixing; the product's high half has it.
         long mixed = (Integer.toUnsignedLong(Bytes.crc32c(key, 0, key.length)) * 0x9E3779B97F4A7C15L) >>> 32;
         return (int) ((mixed * shards) >>> 32);

@@ -82,9 +82,14 @@ public interface Loop extends Executor {
         return awakeNs() - sinceAwakeNs >= period.toNanos();
     }
 
+    /** How long {@link #every} pauses if a run ends now: for {@code period}, or up to a 32nd longer. */
+    default Duration pauseOf(Duration period) {
+        return period;
+    }
+
     /** Runs a task with {@code period} between runs, for as long as the node lives. */
     default void every(Duration period, Runnable task) {
-        schedule(period, () -> {
+        schedule(pauseOf(period), () -> {
             task.run();
             every(period, task);
         });

@@ -51,6 +51,11 @@ final class ScopedLoop implements Loop {
     }
 
     @Override
+    public Duration pauseOf(Duration period) {
+        return loop.pauseOf(period);
+    }
+
+    @Override
     public Timer schedule(Duration delay, Runnable task) {
         return loop.schedule(delay, whileOpen(task));
     }

@@ -135,13 +135,18 @@ public final class MetadataProtocol {
      *     heartbeats count only as of the member's last answer
      * @param seen its {@link Testimony}
      */
+    @Compact
     @WireName("metadata.node-heartbeat")
     public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs, Seen seen)
             implements Request<Delta> {}
 
-    /** From the leader, to a node that has gone quiet. None serves it: saying so is all the answer that is needed. */
+    /** From the leader, to a node that has gone quiet. Any answer will do, also that it is not served yet. */
+    @Compact
     @WireName("metadata.knock")
-    public record Knock() implements Request<Done> {}
+    public record Knock() implements Request<Knock.Heard> {
+ @Compact
+ public record Heard() {}
+}
 
     /** To the leader. */
     @WireName("metadata.list-conditions")

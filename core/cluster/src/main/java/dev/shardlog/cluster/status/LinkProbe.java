@@ -12,12 +12,11 @@ import java.util.concurrent.CompletableFuture;
 public final class LinkProbe {
     private LinkProbe() {}
 
-    /** Succeeds if the node's loop answers at all. No node serves the request, so the answer is a refusal. */
+    /** Succeeds if the node's loop answers at all. One that is starting refuses the request. */
     public static CompletableFuture<Done> at(Network network, Address node, Duration timeout) {
-        return network.call(node, new Knock(), timeout).exceptionally(error -> {
-            Failure failure = Failure.of(error);
-            if (failure.kind() != Failure.Kind.RETRYABLE) {
-                throw failure;
+        return network.call(node, new Knock(), timeout).handle((heard, error) -> {
+            if (error != null && Failure.of(error).kind() != Failure.Kind.RETRYABLE) {
+                throw Failure.of(error);
             }
             return Done.DONE;
         });

@@ -42,7 +42,7 @@ public final class WitnessRounds {
     private final String self;
     private final Witness own;
     private final Trigger beginning;
-    private final Map<ShardLog, Long> durable = new LinkedHashMap<>();
+    private Map<ShardLog, Long> durable = new LinkedHashMap<>();
 
     /** The nodes whose last note failed or took too long, with the time when they were last told. */
     private final Map<String, Long> silent = new HashMap<>();
@@ -78,8 +78,8 @@ public final class WitnessRounds {
             silent.values().removeIf(isOld);
             owing.values().removeIf(isOld);
             findSilent();
-            Round round = new Round(new LinkedHashMap<>(durable));
-            durable.clear();
+            Round round = new Round(durable);
+            durable = LinkedHashMap.newLinkedHashMap(durable.size());
             round.start();
         }
     }

@@ -50,6 +50,11 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     }
 
     @Override
+    public Duration pauseOf(Duration period) {
+        return real.pauseOf(period);
+    }
+
+    @Override
     public Timer schedule(Duration delay, Runnable task) {
         return real.schedule(delay, task);
     }
