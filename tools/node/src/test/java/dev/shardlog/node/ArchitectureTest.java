@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.shardlog.cluster.client.ClusterClock;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Beat;
 import dev.shardlog.runtime.Loop;
 import java.io.File;
 import java.security.SecureRandom;
@@ -100,7 +101,7 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** The object store only labels objects with it, and a client may not know the cluster's time. */
+    /** The object store only labels objects with it, the beat dates nothing, and a client may not know the cluster's time. */
     @Test
     void nodesGoByTheClustersTime() {
         noClasses()
@@ -109,7 +110,7 @@ class ArchitectureTest {
                 .and()
                 .areNotAssignableTo(Loop.class)
                 .and()
-                .doNotBelongToAnyOf(ClusterClock.class, ProducerId.class)
+                .doNotBelongToAnyOf(ClusterClock.class, ProducerId.class, Beat.class)
                 .should()
                 .callMethod(Loop.class, "wallMicros")
                 .check(CLASSES);

@@ -144,9 +144,9 @@ public final class MetadataProtocol {
     @Compact
     @WireName("metadata.knock")
     public record Knock() implements Request<Knock.Heard> {
- @Compact
- public record Heard() {}
-}
+        @Compact
+        public record Heard() {}
+    }
 
     /** To the leader. */
     @WireName("metadata.list-conditions")
