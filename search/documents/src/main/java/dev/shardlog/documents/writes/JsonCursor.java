@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -21,6 +22,8 @@ final class JsonCursor {
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = ONES << 7;
     private static final int ESCAPE_BYTES = 6;
+    private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
+    private static final String ESCAPED = "\"\\/\b\f\n\r\t";
 
     final byte[] bytes;
     int at;
@@ -241,7 +244,7 @@ final class JsonCursor {
         int letter = byteAt(start + 1);
         if (letter != 'u') {
             escapeBytes++;
-            return "\"\\/bfnrt".indexOf(letter) >= 0 ? start + 2 : -1;
+            return ESCAPE_LETTERS.indexOf(letter) >= 0 ? start + 2 : -1;
         }
         int unit = unitAt(start);
         if (unit < 0 || Character.isLowSurrogate((char) unit)) {
@@ -305,10 +308,35 @@ final class JsonCursor {
     /** The text of the scalar that has just been taken from this place. */
     String textFrom(int start) {
         if (isEscaped()) {
-            return JsonSpans.textOf(bytes, start, at);
+            return new String(unescapedFrom(start), UTF_8);
         }
         int quote = quoteAt(start);
         return new String(bytes, start + quote, at - start - 2 * quote, ascii ? ISO_8859_1 : UTF_8);
+    }
+
+    private byte[] unescapedFrom(int start) {
+        ByteBuffer out = ByteBuffer.allocate(textBytesFrom(start));
+        int from = start + 1;
+        for (int escape = nextEscape(from); escape >= 0; escape = nextEscape(from)) {
+            out.put(bytes, from, escape - from);
+            int unit = unitAt(escape);
+            if (unit < 0) {
+                out.put((byte) ESCAPED.charAt(ESCAPE_LETTERS.indexOf(bytes[escape + 1])));
+                from = escape + 2;
+                continue;
+            }
+            from = escape + ESCAPE_BYTES;
+            if (Character.isHighSurrogate((char) unit)) {
+                unit = Character.toCodePoint((char) unit, (char) unitAt(from));
+                from += ESCAPE_BYTES;
+            }
+            out.put(Character.toString(unit).getBytes(UTF_8));
+        }
+        return out.put(bytes, from, at - 1 - from).array();
+    }
+
+    private int nextEscape(int from) {
+        return JsonSpans.indexOf(bytes, from, at, (byte) '\\');
     }
 
     /** Its length in UTF-8. */

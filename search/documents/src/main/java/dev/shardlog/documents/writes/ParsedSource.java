@@ -219,7 +219,9 @@ public final class ParsedSource {
             if (value.textBytes < 0) {
                 typed.tell(value.typedFrom, value.typedTo, sink);
             } else if (!sink.textOfLength(value.node.path, value.node.field, value.textBytes)) {
-                sink.text(value.node.path, value.node.field, JsonSpans.textOf(json.bytes, value.start, value.end));
+                json.at = value.start;
+                var _ = json.takeScalar();
+                sink.text(value.node.path, value.node.field, json.textFrom(value.start));
             }
         }
     }

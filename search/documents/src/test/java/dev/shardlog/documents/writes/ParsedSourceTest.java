@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,6 +67,25 @@ class ParsedSourceTest {
         }
         assertThat(taken).isGreaterThan(3000);
         assertThat(compared).isGreaterThan(2000);
+    }
+
+    @Test
+    void everyEscapeIsDecodedAsTheParserDoes() {
+        List<String> escapes = new ArrayList<>(List.of("\\ud83d\\ude00", "\\\\u0041", "\\udbff\\udfff"));
+        for (int unit = 0; unit <= Character.MAX_VALUE; unit++) {
+            escapes.add(unit < 0x80 ? "\\" + (char) unit : "");
+            escapes.add("\\u" + HexFormat.of().toHexDigits((char) unit));
+        }
+        int taken = 0;
+        for (String escape : escapes) {
+            byte[] string = ("\"a" + escape + "\u00e9" + escape + "\"").getBytes(UTF_8);
+            JsonCursor json = new JsonCursor(string, 0);
+            if (json.takeScalar()) {
+                assertThat(json.textFrom(0)).isEqualTo(JsonSpans.textOf(string, 0, string.length));
+                taken++;
+            }
+        }
+        assertThat(escapes.size() - taken).as("halves of pairs, and wrong letters").isEqualTo(2048 + 120);
     }
 
     @Test
