@@ -84,9 +84,7 @@ public final class DocumentWalker {
 
     /**
      * Returns the fields that the mapping lacks or has to widen, each object before its members. The document fits a
-     * mapping that has them with these types.
-     *
-     * @param rules those of the document's {@link LogRecord}
+     * mapping that has them with these types. The rules are those of its {@link LogRecord}.
      */
     public static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
         return check(mapping, document, rules, false);

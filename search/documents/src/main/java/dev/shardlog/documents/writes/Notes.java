@@ -173,7 +173,8 @@ public final class Notes {
 
     /** -1 unless the document was deleted lately. */
     public long deletedVersion(String scope, String id, long nowMicros) throws IOException {
-        Document note = nowMicros < deletionsUntilMicros ? documents.find(INDEX, deletionsOf(scope) + id) : null;
+        StoredDocument note =
+                nowMicros < deletionsUntilMicros ? documents.locate(INDEX, deletionsOf(scope) + id) : null;
         return note != null && nowMicros < note.seqNo() ? note.version() : -1;
     }
 

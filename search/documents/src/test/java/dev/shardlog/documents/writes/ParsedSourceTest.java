@@ -85,7 +85,9 @@ class ParsedSourceTest {
                 taken++;
             }
         }
-        assertThat(escapes.size() - taken).as("halves of pairs, and wrong letters").isEqualTo(2048 + 120);
+        assertThat(escapes.size() - taken)
+                .as("halves of pairs, and wrong letters")
+                .isEqualTo(2048 + 120);
     }
 
     @Test

@@ -242,7 +242,9 @@ public final class LiveColumns implements AutoCloseable {
         List<SegmentColumns> gone = List.copyOf(dropped);
         dropped.clear();
         newest = view;
-        IOUtils.applyToAll(gone, segment -> segment.reader().decRef());
+        if (!gone.isEmpty()) {
+            IOUtils.applyToAll(gone, segment -> segment.reader().decRef());
+        }
         if (old != null) {
             old.close();
         }

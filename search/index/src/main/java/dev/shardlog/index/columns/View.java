@@ -22,12 +22,18 @@ public final class View implements AutoCloseable {
     private final AtomicInteger holders = new AtomicInteger(1);
 
     View(List<SegmentColumns> segments, Revision revision) {
-        this(
-                revision,
-                segments.stream()
-                        .filter(segment -> segment.liveCount() > 0)
-                        .map(segment -> new Leaf(segment, revision, segment.showDocuments()))
-                        .toList());
+        this(revision, leavesOf(segments, revision));
+    }
+
+    /** A view is made and closed for each round of writes, so neither uses a stream. */
+    private static List<Leaf> leavesOf(List<SegmentColumns> segments, Revision revision) {
+        List<Leaf> leaves = new ArrayList<>(segments.size());
+        for (SegmentColumns segment : segments) {
+            if (segment.liveCount() > 0) {
+                leaves.add(new Leaf(segment, revision, segment.showDocuments()));
+            }
+        }
+        return List.copyOf(leaves);
     }
 
     private View(Revision revision, List<Leaf> leaves) {
@@ -91,9 +97,15 @@ public final class View implements AutoCloseable {
     public void close() {
         if (holders.decrementAndGet() == 0) {
             revision.released = true;
-            try {
-                IOUtils.applyToAll(leaves, leaf -> leaf.segment.reader().decRef());
-            } catch (IOException failed) {
+            IOException failed = null;
+            for (Leaf leaf : leaves) {
+                try {
+                    leaf.segment.reader().decRef();
+                } catch (IOException another) {
+                    failed = IOUtils.useOrSuppress(failed, another);
+                }
+            }
+            if (failed != null) {
                 throw new UncheckedIOException(failed);
             }
         }

@@ -284,7 +284,7 @@ final class DocumentTable implements Documents {
     /** Offers a page of a segment's next documents, and returns how many. */
     int offer(TableSegment segment) throws IOException {
         int first = segment.installed;
-        int count = Math.min(KeptRows.PER_PAGE - first % KeptRows.PER_PAGE, segment.stored.documents() - first);
+        int count = Math.min(KeptRows.PER_PAGE - first % KeptRows.PER_PAGE, segment.leftToInstall());
         @Nullable Row[] rows = new Row[count];
         last = null;
         shown.moveUnchanged(segment, first, rows);
@@ -427,6 +427,15 @@ final class DocumentTable implements Documents {
 
     void setCount(int shard, long documents) {
         counts.put(shard, new long[] {documents});
+    }
+
+    /** In all its shards. */
+    long count() {
+        long all = 0;
+        for (IntObjectHashMap.IntObjectCursor<long[]> shard : counts) {
+            all += shard.value[0];
+        }
+        return all;
     }
 
     long count(int shard) {

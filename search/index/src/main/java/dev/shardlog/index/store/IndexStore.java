@@ -8,7 +8,6 @@ import dev.shardlog.index.sources.DocumentKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -272,10 +271,7 @@ public final class IndexStore {
         if (!setAside.equals(shown.setAside())) {
             setAside = Set.copyOf(shown.setAside());
         }
-        tally = new Tally(
-                applied.clone(),
-                options.shards().stream().mapToLong(table::count).sum(),
-                segments.stream().mapToLong(StoredSegment::bytes).sum());
+        tally = new Tally(applied.clone(), table.count(), shown.fileBytes());
     }
 
     /** By the name of an index that has pending text, each shard's first write with some. Any thread may call. */
@@ -343,10 +339,7 @@ public final class IndexStore {
     public boolean installSome() throws IOException {
         boolean hurried = installing() > 0 && rules.isBloatedUntilInstalled(shown.segments());
         for (int left = INSTALLED_AT_ONCE * (hurried ? HURRIED : 1); ; ) {
-            TableSegment next = shown.segments().stream()
-                    .filter(segment -> !segment.isInstalled())
-                    .min(Comparator.comparingInt(segment -> segment.stored.documents() - segment.installed))
-                    .orElse(null);
+            TableSegment next = shown.nextToInstall();
             if (next == null || left <= 0) {
                 return next != null;
             }
@@ -369,9 +362,7 @@ public final class IndexStore {
 
     /** How many segments have more to install. */
     public int installing() {
-        return (int) shown.segments().stream()
-                .filter(segment -> !segment.isInstalled())
-                .count();
+        return shown.installing();
     }
 
     /** Those of the last {@link #publish}. The caller releases each. Any thread may call. */

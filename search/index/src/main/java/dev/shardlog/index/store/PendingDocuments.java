@@ -163,11 +163,11 @@ final class PendingDocuments {
     /** By index, for each of these shards, a position below which views show every write. It moves on only by a {@link #recount}. */
     Map<String, long[]> firstUnshown(List<Integer> shards) {
         Map<String, long[]> first = new HashMap<>();
-        oldest.forEach((index, byShard) -> first.put(
-                index,
-                shards.stream()
-                        .mapToLong(shard -> byShard.getOrDefault(shard, NEVER))
-                        .toArray()));
+        oldest.forEach((index, byShard) -> {
+            long[] positions = new long[shards.size()];
+            Arrays.setAll(positions, slot -> byShard.getOrDefault(shards.get(slot), NEVER));
+            first.put(index, positions);
+        });
         return first;
     }
 

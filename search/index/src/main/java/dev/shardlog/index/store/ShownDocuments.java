@@ -71,6 +71,36 @@ final class ShownDocuments {
         return segments;
     }
 
+    /** How many segments have more to install. */
+    int installing() {
+        int count = 0;
+        for (TableSegment segment : segments) {
+            count += segment.isInstalled() ? 0 : 1;
+        }
+        return count;
+    }
+
+    /** The one of those that has the least left. */
+    @Nullable
+    TableSegment nextToInstall() {
+        TableSegment next = null;
+        for (TableSegment segment : segments) {
+            if (!segment.isInstalled() && (next == null || segment.leftToInstall() < next.leftToInstall())) {
+                next = segment;
+            }
+        }
+        return next;
+    }
+
+    /** The size of the segments' files. */
+    long fileBytes() {
+        long bytes = 0;
+        for (TableSegment segment : segments) {
+            bytes += segment.stored.bytes();
+        }
+        return bytes;
+    }
+
     @Nullable
     TableSegment withId(String id) {
         for (TableSegment segment : segments) {

@@ -60,6 +60,10 @@ final class TableSegment {
         this.kept = new KeptRows(forRows, segment.documents());
     }
 
+    int leftToInstall() {
+        return stored.documents() - installed;
+    }
+
     boolean isInstalled() {
         return installed == stored.documents();
     }

@@ -218,7 +218,12 @@ final class TermMaker implements DocumentWalker.Sink {
     }
 
     private static int utf8Length(String text) {
-        return UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
+        // This loop has no branch, and is several times as quick as counting.
+        int any = 0;
+        for (int at = 0; at < text.length(); at++) {
+            any |= text.charAt(at);
+        }
+        return any < 0x80 ? text.length() : UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
     }
 
     @Override
