@@ -134,9 +134,9 @@ public final class Aggregator {
             long heldBefore = budget.heldBytes();
             List<Bucketing> some = together.subList(from, Math.min(together.size(), from + KeywordFacets.MOST));
             Counts[] counts = new KeywordFacets(some, false).count(docs);
-            long heldWithCounts = budget.heldBytes();
             for (int facet = 0; facet < counts.length; facet++) {
                 int place = places.get(from + facet);
+                long heldWithCounts = budget.heldBytes();
                 Aggregation aggregation = aggregations.get(place);
                 results[place] = TermsAggregator.choose(
                         some.get(facet),
@@ -145,6 +145,7 @@ public final class Aggregator {
                         aggregation.children(),
                         docs);
                 budget.hold(heldWithCounts - budget.heldBytes());
+                counts[facet].release();
             }
             budget.hold(heldBefore - budget.heldBytes());
         }

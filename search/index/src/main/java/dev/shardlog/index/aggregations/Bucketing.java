@@ -13,7 +13,6 @@ import dev.shardlog.query.model.SearchColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.FixedBitSet;
@@ -47,9 +46,10 @@ record Bucketing(
     Buckets everyBucket(List<Aggregation> children, Matches docs) throws IOException {
         Counts counts = count(docs);
         aggregator.budget.countBuckets(grouping.size());
-        List<Chosen> all = IntStream.range(0, grouping.size())
-                .mapToObj(number -> choose(number, counts.of(number)))
-                .toList();
+        List<Chosen> all = new ArrayList<>(grouping.size());
+        for (int number = 0; number < grouping.size(); number++) {
+            all.add(choose(number, counts.of(number)));
+        }
         return Buckets.of(descend(all, children, docs));
     }
 
@@ -120,15 +120,21 @@ record Bucketing(
     }
 
     List<Bucket> descend(List<Chosen> chosen, List<Aggregation> children, Matches docs) throws IOException {
-        List<Matches> within = children.isEmpty() ? null : divide(chosen, docs);
-        List<Bucket> done = new ArrayList<>();
+        List<Bucket> done = new ArrayList<>(chosen.size());
+        if (children.isEmpty()) {
+            long bytes = 0;
+            for (Chosen bucket : chosen) {
+                done.add(bucket.counted());
+                bytes += BUCKET_BYTES + bucket.counted().key().termBytes();
+            }
+            aggregator.budget.keep(bytes);
+            return done;
+        }
+        List<Matches> within = divide(chosen, docs);
         aggregator.enclosing++;
         for (Chosen bucket : chosen) {
             done.add(aggregator.finish(
-                    bucket.counted().key(),
-                    bucket.counted().documents(),
-                    children,
-                    within == null ? docs : within.get(done.size())));
+                    bucket.counted().key(), bucket.counted().documents(), children, within.get(done.size())));
         }
         aggregator.enclosing--;
         return done;

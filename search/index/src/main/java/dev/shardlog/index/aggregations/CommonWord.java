@@ -4,7 +4,6 @@ import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.matching.SearchedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A word of a query that many documents have, in any of the fields in which it is sought. Searches for it match much the same
  * documents, so each segment keeps a {@link Tally} of those. The word only chooses the tally, and so cannot make a count wrong.
  *
- * @param rows what its tallies are of
+ * @param share of the documents, about, that have it and match
  */
-record CommonWord(TermRows.Recipe rows, List<Term> terms) implements Accountable {
+record CommonWord(TallyKey key, double share) {
     /** With fewer than one document in this many, a tally's bits are as much to read as their rows. */
     static final int COMMON = 128;
 
@@ -30,42 +29,55 @@ record CommonWord(TermRows.Recipe rows, List<Term> terms) implements Accountable
     /** Searches that have a tally compare it with a new one once in this many. */
     private static final int USES_PER_REVIEW = 4;
 
-    /** A tally is out of date once it differs from a new one by one document in this many. */
-    private static final int DRIFT = 16;
+    /** Making a tally costs about as much as reading its rows twice, and this many more. */
+    private static final int FIXED_PRICE = 2048;
 
-    private static final int VOTES = 2;
-    private static final int VOTES_TO_SHRINK = 6;
+    /** So many reviews in a row must lack documents of a tally that are still live, before those are taken out of it. */
+    private static final int NARROWER_TO_SHRINK = 8;
+
+    /** Chance decides about one document in this many. */
+    private static final int NOISE = 32;
+
+    /** @param rows what its tallies are of */
+    record TallyKey(TermRows.Recipe rows, List<Term> terms) implements Accountable {
+        @Override
+        public long ramBytesUsed() {
+            return rows.ramBytesUsed()
+                    + terms.stream().mapToLong(Term::ramBytesUsed).sum();
+        }
+    }
 
     /** One segment's tally. Threads race for its numbers, which only makes them rough. */
     private static final class Place {
         volatile @Nullable Tally tally;
-        int uses;
 
-        /** How many reviews in a row have wanted a new tally. One odd search should not replace it. */
-        int votes;
+        /** How many rows a new tally would have spared searches so far. */
+        long wasted;
+
+        int uses;
+        int narrower;
     }
 
-    /** Those among a query's terms, the commonest first, as far as one segment tells. The matches could be most of their documents. */
+    /** Those among a query's terms, the commonest first, as far as its matches in one segment tell. */
     static List<CommonWord> among(List<Term> sought, TermRows.Recipe rows, Matches.Part matches) throws IOException {
         SearchedSegment sample = matches.segment();
         Map<BytesRef, List<Term>> byText = new LinkedHashMap<>();
-        sought.forEach(term -> byText.computeIfAbsent(term.bytes(), first -> new ArrayList<>(2))
-                .add(term));
-        record Counted(List<Term> terms, int documents) {}
-        List<Counted> common = new ArrayList<>();
+        for (Term term : sought) {
+            byText.computeIfAbsent(term.bytes(), first -> new ArrayList<>(2)).add(term);
+        }
+        List<CommonWord> common = new ArrayList<>();
         for (List<Term> terms : byText.values()) {
-            int documents = 0;
+            int having = 0;
             for (Term term : terms) {
-                documents = Math.max(documents, sample.postings(term).docs().count());
+                having = Math.max(having, sample.postings(term).docs().count());
             }
-            if (documents > sample.maxDoc() / COMMON && isMostOf(matches.count(), documents, sample)) {
-                common.add(new Counted(terms, documents));
+            if (having > sample.maxDoc() / COMMON && isMostOf(matches.count(), having, sample)) {
+                double share = (double) Math.min(having, matches.count()) / sample.maxDoc();
+                common.add(new CommonWord(new TallyKey(rows, terms), share));
             }
         }
-        common.sort(Comparator.comparingInt(word -> -word.documents()));
-        return common.subList(0, Math.min(MOST_WORDS, common.size())).stream()
-                .map(word -> new CommonWord(rows, word.terms()))
-                .toList();
+        common.sort((one, other) -> Double.compare(other.share, one.share));
+        return common.subList(0, Math.min(MOST_WORDS, common.size()));
     }
 
     /** A search that needs other words too, or has a narrow filter, has only a part of a word's documents. */
@@ -73,14 +85,9 @@ record CommonWord(TermRows.Recipe rows, List<Term> terms) implements Accountable
         return 3.0 * matches * segment.maxDoc() > 2.0 * having * segment.leaf().liveCount();
     }
 
-    @Override
-    public long ramBytesUsed() {
-        return rows.ramBytesUsed()
-                + terms.stream().mapToLong(Term::ramBytesUsed).sum();
-    }
-
     /**
-     * The segment's tally, if it has one. It is made of the matches that have the word, once searches have wanted that.
+     * The segment's tally, if it has one. It is made of the matches that have the word, and made anew, whenever going without has
+     * cost as much as that.
      *
      * @param matches none of which has changed its terms
      * @param empty gives counts for each facet, of so many documents
@@ -88,10 +95,14 @@ record CommonWord(TermRows.Recipe rows, List<Term> terms) implements Accountable
     @Nullable
     Tally tallyIn(SearchedSegment segment, TermRows built, long[] matches, IntFunction<Counts[]> empty)
             throws IOException {
-        Place place = segment.cached(this, Place::new, any -> 0);
+        int maxDoc = segment.maxDoc();
+        long likely = (long) (share * maxDoc);
+        long price = FIXED_PRICE + 2 * likely;
+        Place place = segment.cached(key, Place::new, any -> 0);
         Tally old = place.tally;
         old = old != null && old.isOf(built) ? old : null;
-        if (place.uses++ % USES_PER_REVIEW != 0 && place.votes == 0 && old != null) {
+        place.wasted += old == null ? likely - maxDoc / (2 * COMMON) : 0;
+        if (old == null ? place.wasted < price : ++place.uses % USES_PER_REVIEW != 0) {
             return old;
         }
 
@@ -105,22 +116,34 @@ record CommonWord(TermRows.Recipe rows, List<Term> terms) implements Accountable
         if (!isMostOf(size, all, segment)) {
             return old;
         }
-        boolean outdated = old == null || size + old.size() - 2 * old.shared(docs) > size / DRIFT;
-        place.votes = outdated ? place.votes + 1 : 0;
-        // Far fewer documents than the tally has more likely mean a narrower search than that the others have gone.
-        if (place.votes < (old != null && size < old.size() - old.size() / 8 ? VOTES_TO_SHRINK : VOTES)) {
+        place.wasted += old == null ? 0 : (long) USES_PER_REVIEW * driftOf(old, docs, size, segment, place);
+        if (place.wasted < price) {
             return old;
         }
-        place.votes = 0;
-        Tally fresh = new Tally(built, docs, segment.maxDoc(), empty.apply(size));
+        place.wasted = 0;
+        place.narrower = 0;
+        Tally fresh = new Tally(built, docs, maxDoc, empty.apply(size));
         place.tally = fresh;
-        segment.recount(this, place, fresh.bytes());
+        segment.recount(key, place, fresh.bytes());
         return fresh;
+    }
+
+    /**
+     * In how many documents a tally differs from a new one. Documents die, and about as many come to pass a filter as cease to. If
+     * more are lacking, the search is a narrower one than usual, and says nothing.
+     */
+    private static int driftOf(Tally old, long[] docs, int size, SearchedSegment segment, Place place) {
+        int shared = old.shared(docs);
+        int gained = size - shared;
+        int lost = old.size() - shared;
+        int dead = old.size() - old.shared(segment.leaf().live().getBits());
+        place.narrower = lost - dead > gained + size / NOISE ? place.narrower + 1 : 0;
+        return place.narrower == 0 || place.narrower >= NARROWER_TO_SHRINK ? gained + lost : 0;
     }
 
     private FixedBitSet documentsIn(SearchedSegment segment) throws IOException {
         FixedBitSet having = new FixedBitSet(segment.maxDoc());
-        for (Term term : terms) {
+        for (Term term : key.terms()) {
             switch (segment.postings(term).docs()) {
                 case DocSet.Marked(FixedBitSet bits, int _) -> having.or(bits);
                 case DocSet.Listed(int[] docs) -> {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents in each bucket of a {@link Grouping}, by <b>codes</b>. It takes one of three forms:
@@ -34,7 +35,7 @@ final class Counts {
     /** Of a code that can be {@linkplain #packed packed}. */
     static final int MOST_PACKED_BITS = Integer.SIZE - Byte.SIZE;
 
-    private static final int BUCKETS_PER_DOCUMENT = 128;
+    private static final int BUCKETS_PER_DOCUMENT = 96;
     private static final int MAPPED_BYTES = 32;
     private static final int MAPPED_AT_ONCE = 32;
     private static final int MOST_WHOLE = 8192;
@@ -44,10 +45,19 @@ final class Counts {
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
+    private static final int LEAST_KEPT = 16 << 10;
+    private static final int MOST_KEPT = 1 << 20;
+
+    /** A new large array for each search would flush the processor's cache. */
+    private static final ThreadLocal<byte @Nullable []> IDLE = new ThreadLocal<>();
+
     /** Returns the least count that it still wants to hear of. */
     interface Visitor {
         int visit(int bucket, int count);
     }
+
+    /** @param entries one or more for each bucket that has documents: a code, and then a byte of its count */
+    record Packed(int[] entries, long sum) {}
 
     private enum Form {
         WHOLE,
@@ -123,26 +133,38 @@ final class Counts {
         addTo(FIRST + bucket, documents);
     }
 
-    /** Gives up its memory, and returns its counts, each as one or more ints: a code, and then a byte of its count. */
-    int[] packed() {
-        IntArrayList all = new IntArrayList();
-        forEach((bucket, count) -> {
-            for (int left = count; left > 0; left -= LOW) {
-                all.add((FIRST + bucket) << Byte.SIZE | Math.min(LOW, left));
+    /** {@linkplain #release Releases} it. */
+    Packed packed() {
+        long total = sum();
+        IntArrayList all = new IntArrayList((int) Math.min(sum, FIRST + grouping.size()));
+        for (int code = FIRST; code < whole.length; code++) {
+            pack(code, whole[code], all);
+        }
+        for (IntIntHashMap.IntIntCursor entry : mapped) {
+            pack(entry.key, entry.value, all);
+        }
+        for (int first = nextEight(0, 1); first < low.length; first = nextEight(first + Long.BYTES, 1)) {
+            long eight = (long) VH_LE_LONG.get(low, first);
+            while (eight != 0) {
+                int shift = Long.numberOfTrailingZeros(eight) & -Byte.SIZE;
+                pack(first + shift / Byte.SIZE, (int) (eight >>> shift) & LOW, all);
+                eight &= ~((long) LOW << shift);
             }
-            return 1;
-        });
-        hold(-heldBytes);
-        return all.toArray();
+        }
+        release();
+        return new Packed(all.toArray(), total);
     }
 
-    void addPacked(int[] packed) {
-        makeRoom();
-        long more = 0;
-        for (int entry : packed) {
-            more += entry & LOW;
+    private static void pack(int code, int count, IntArrayList into) {
+        for (int left = code < FIRST ? 0 : count; left > 0; left -= LOW) {
+            into.add(code << Byte.SIZE | Math.min(LOW, left));
         }
-        sum += more;
+    }
+
+    void add(Packed more) {
+        int[] packed = more.entries();
+        makeRoom();
+        sum += more.sum();
         if (form == Form.WHOLE) {
             int[] counts = whole;
             for (int entry : packed) {
@@ -198,9 +220,30 @@ final class Counts {
             whole = Arrays.copyOf(whole, length);
         } else if (form == Form.LOW_BYTES && low.length < size) {
             int length = Math.ceilDiv(size + low.length / 4, Long.BYTES) * Long.BYTES;
-            hold(length - low.length);
-            low = Arrays.copyOf(low, length);
+            byte[] grown = low.length == 0 ? borrow(length) : Arrays.copyOf(low, length);
+            hold(grown.length - low.length);
+            low = grown;
         }
+    }
+
+    private static byte[] borrow(int length) {
+        byte[] idle = length < LEAST_KEPT ? null : IDLE.get();
+        if (idle == null || idle.length < length || idle.length > 2 * length) {
+            // A dictionary keeps growing a little.
+            return new byte[length < LEAST_KEPT ? length : length + length / 256 * Long.BYTES];
+        }
+        IDLE.remove();
+        Arrays.fill(idle, (byte) 0);
+        return idle;
+    }
+
+    /** Gives up its memory. It is of no more use. */
+    void release() {
+        if (low.length >= LEAST_KEPT && low.length <= MOST_KEPT) {
+            IDLE.set(low);
+        }
+        low = new byte[0];
+        hold(-heldBytes);
     }
 
     private void hold(long bytes) {

@@ -23,9 +23,12 @@ interface Grouping {
     Key keyOf(int bucket);
 
     /** A bucket with a lower one has a lower key. It is far quicker to read than the key. */
-    default int prefixOf(int bucket) {
-        return 0;
+    default long prefixOf(int bucket) {
+        return keyOf(bucket).number();
     }
+
+    /** Negative if no bucket has the key. */
+    int bucketOf(Key key);
 
     /** Whether several threads may use it at once. */
     default boolean isShared() {

@@ -14,6 +14,9 @@ public final class Matches {
     /** How many documents {@link #listAll} gives at a time. */
     static final int BATCH = 512;
 
+    /** Bits stay bits unless there are this many words for each document. Reading those in order is quicker than seeking each. */
+    private static final int SPARSE = 2;
+
     private static final int RUN_BYTES = 64;
 
     /** Takes some rising documents, and leaves them as they are. */
@@ -21,7 +24,7 @@ public final class Matches {
         void accept(int[] docs, int count) throws IOException;
     }
 
-    /** The documents of one window: a list, or else bits if those are smaller. */
+    /** The documents of one window: a list, or else bits. */
     record Run(int base, int end, int[] docs, long[] words) {
         boolean isDense() {
             return words.length > 0;
@@ -103,7 +106,7 @@ public final class Matches {
             return;
         }
         count += size;
-        boolean listed = size <= 2 * window.wordCount();
+        boolean listed = size <= (window.isMarked() ? window.wordCount() / SPARSE : 2 * window.wordCount());
         memory.accept(RUN_BYTES + (listed ? 4L * size : 8L * window.wordCount()));
         if (parts.isEmpty() || parts.getLast().segment().place() != segment.place()) {
             parts.add(new Part(segment));

@@ -9,27 +9,18 @@ import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.Accountable;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One segment's class of each document, for one way to cut a column's numbers into buckets. It follows the column.
  *
- * <pre>
- * codes    a byte for each document, the lowest for the commonest classes. OTHER if only its values can tell
- * planes   for each 64 documents, four longs: each has one bit of their codes, where 15 stands for all higher codes too
- * </pre>
- *
- * <p>Many matches are counted by the planes, 64 at a time, without being listed.
+ * <p>A document's code is a byte, the lowest for the commonest classes, or {@code OTHER} if only its values can tell. The lowest
+ * codes are in {@link Planes} too.
  */
 final class NumberCodes implements Derivation.Structure {
     static final int CODES = OTHER + 1;
-
-    private static final int PLANES = 4;
-    private static final int HIGH = (1 << PLANES) - 1;
 
     /** @param column without its format */
     record Recipe(
@@ -67,11 +58,11 @@ final class NumberCodes implements Derivation.Structure {
     private final Recipe recipe;
     private final NumberClasses classes;
 
-    /** Empty if most documents would be {@code OTHER}, and then so are the planes. */
+    /** Empty if most documents would be {@code OTHER}. */
     private final byte[] codes;
 
-    /** Empty unless most documents have low codes. */
-    private final long[] planes;
+    /** Null unless most documents have low codes. */
+    private final @Nullable Planes planes;
 
     private NumberCodes(Recipe recipe, SearchedSegment newest) throws IOException {
         this.recipe = recipe;
@@ -89,13 +80,14 @@ final class NumberCodes implements Derivation.Structure {
         int low = 0;
         for (int doc = 0; doc < maxDoc; doc++) {
             all[doc] = renamed[Byte.toUnsignedInt(all[doc])];
-            low += Byte.toUnsignedInt(all[doc]) < HIGH ? 1 : 0;
+            low += Byte.toUnsignedInt(all[doc]) < Planes.HIGH ? 1 : 0;
         }
         this.codes = counts[OTHER] > maxDoc / 2 ? new byte[0] : all;
-        this.planes = new long[low > maxDoc / 2 ? PLANES * FixedBitSet.bits2words(codes.length) : 0];
-        for (int doc = 0; planes.length > 0 && doc < maxDoc; doc++) {
-            mark(doc);
+        Planes marked = low > maxDoc / 2 ? new Planes(maxDoc) : null;
+        for (int doc = 0; marked != null && doc < maxDoc; doc++) {
+            marked.set(doc, Byte.toUnsignedInt(all[doc]));
         }
+        this.planes = marked;
     }
 
     private FieldReader open(SearchedSegment newest) throws IOException {
@@ -119,34 +111,28 @@ final class NumberCodes implements Derivation.Structure {
         });
     }
 
-    private void mark(int doc) {
-        long code = Math.min(HIGH, Byte.toUnsignedInt(codes[doc]));
-        for (int bit = 0, at = PLANES * (doc >> 6); bit < PLANES; bit++, at++) {
-            planes[at] = (planes[at] & ~(1L << doc)) | (((code >> bit) & 1) << doc);
-        }
-    }
-
     @Override
     public void refresh(SearchedSegment newest, int[] docs, int count) throws IOException {
         if (isUseful()) {
             classify(open(newest), docs, count, codes);
-            for (int i = 0; planes.length > 0 && i < count; i++) {
-                mark(docs[i]);
+            for (int i = 0; planes != null && i < count; i++) {
+                planes.set(docs[i], Byte.toUnsignedInt(codes[docs[i]]));
             }
         }
     }
 
     @Override
     public long bytes() {
-        return NumberClasses.BYTES + codes.length + (long) Long.BYTES * planes.length;
+        return NumberClasses.BYTES + codes.length + (planes == null ? 0 : planes.bytes());
     }
 
     boolean isUseful() {
         return codes.length > 0;
     }
 
-    boolean hasPlanes() {
-        return planes.length > 0;
+    @Nullable
+    Planes planes() {
+        return planes;
     }
 
     NumberClasses classes() {
@@ -159,59 +145,5 @@ final class NumberCodes implements Derivation.Structure {
         for (int i = 0; i < count; i++) {
             into[i] = all[docs[from + i]];
         }
-    }
-
-    /**
-     * Sets the counts of the low codes among some documents, and leaves just the others among those.
-     *
-     * @param words bits, of which the first stands for {@code base}
-     */
-    void countLow(long[] words, int base, int wordCount, int[] counts) {
-        int first = PLANES * (base >> 6);
-        // First, for each set of bits, the documents that have at least those.
-        countSets(words, first, wordCount, -1L, counts, 0);
-        countSets(words, first, wordCount, 0, counts, 8);
-        for (int bit = 1; bit < HIGH; bit <<= 1) {
-            for (int code = 0; code < HIGH; code++) {
-                counts[code] -= (code & bit) == 0 ? counts[code | bit] : 0;
-            }
-        }
-        Arrays.fill(counts, HIGH, CODES, 0);
-        long[] bits = planes;
-        for (int i = 0, at = first; i < wordCount; i++, at += PLANES) {
-            words[i] &= bits[at] & bits[at + 1] & bits[at + 2] & bits[at + 3];
-        }
-    }
-
-    /** Two counts share each sum, since the processor has too few registers for eight. */
-    private void countSets(long[] words, int first, int wordCount, long anyFourth, int[] counts, int place) {
-        long[] bits = planes;
-        long sumOfNeither = 0;
-        long sumOfFirst = 0;
-        long sumOfSecond = 0;
-        long sumOfBoth = 0;
-        for (int i = 0, at = first; i < wordCount; i++, at += PLANES) {
-            long all = words[i] & (bits[at + 3] | anyFourth);
-            long withFirst = all & bits[at];
-            long withSecond = all & bits[at + 1];
-            long third = bits[at + 2];
-            sumOfNeither += countTwice(all, third);
-            sumOfFirst += countTwice(withFirst, third);
-            sumOfSecond += countTwice(withSecond, third);
-            sumOfBoth += countTwice(withFirst & withSecond, third);
-        }
-        put(sumOfNeither, counts, place);
-        put(sumOfFirst, counts, place + 1);
-        put(sumOfSecond, counts, place + 2);
-        put(sumOfBoth, counts, place + 3);
-    }
-
-    private static long countTwice(long docs, long third) {
-        return Long.bitCount(docs) + ((long) Long.bitCount(docs & third) << Integer.SIZE);
-    }
-
-    private static void put(long sums, int[] counts, int code) {
-        counts[code] = (int) sums;
-        counts[code + 4] = (int) (sums >>> Integer.SIZE);
     }
 }

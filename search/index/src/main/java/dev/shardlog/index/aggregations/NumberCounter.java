@@ -72,10 +72,10 @@ final class NumberCounter {
             if (changed.length > 0) {
                 window.remove(window.spare().set(changed, 0, changed.length));
             }
-            if (run.isDense() && codes.hasPlanes()) {
-                codes.countLow(window.words(), run.base(), window.wordCount(), ofRun);
-            } else {
-                Arrays.fill(ofRun, 0);
+            Arrays.fill(ofRun, 0);
+            Planes planes = codes.planes();
+            if (run.isDense() && planes != null) {
+                planes.count(window, ofRun);
             }
             countListed(window.docs(), window.size(), codes);
         }

@@ -100,6 +100,11 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     }
 
     @Override
+    public int bucketOf(Key key) {
+        return buckets.getOrDefault(key.number(), -1);
+    }
+
+    @Override
     public Key keyOf(int bucket) {
         return Key.of(keysByBucket.get(bucket));
     }

@@ -61,6 +61,11 @@ record SpanGrouping(List<RangeAggregation.Span> spans, Edges edges, Budget budge
     }
 
     @Override
+    public int bucketOf(Key key) {
+        return (int) key.number();
+    }
+
+    @Override
     public Key keyOf(int bucket) {
         return Key.of(bucket);
     }

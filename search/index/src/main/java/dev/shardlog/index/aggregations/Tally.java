@@ -15,8 +15,8 @@ final class Tally {
     private final long[] docs;
     private final int size;
 
-    /** For each facet, as {@link Counts#packed} gives them. */
-    private final int[][] counts;
+    /** For each facet. */
+    private final Counts.Packed[] counts;
 
     private final int entries;
 
@@ -33,11 +33,11 @@ final class Tally {
         this.layout = rows.layout;
         this.docs = docs;
         this.size = shared(docs);
-        this.counts = new int[empty.length][];
+        this.counts = new Counts.Packed[empty.length];
         int all = 0;
         for (int facet = 0; facet < empty.length; facet++) {
             counts[facet] = empty[facet].packed();
-            all += counts[facet].length;
+            all += counts[facet].entries().length;
         }
         this.entries = all;
     }
@@ -84,7 +84,7 @@ final class Tally {
             wanted[i] &= ~own[i];
         }
         for (int facet = 0; facet < into.length; facet++) {
-            into[facet].addPacked(counts[facet]);
+            into[facet].add(counts[facet]);
         }
         if (shared < size) {
             reader.count(scratch, maxDoc, -1, into);

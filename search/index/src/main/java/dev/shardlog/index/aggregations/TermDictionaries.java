@@ -70,7 +70,7 @@ public final class TermDictionaries {
         private final Numbering numbering = new Numbering(serials.incrementAndGet());
         private final Map<Key, Integer> ids = new ConcurrentHashMap<>();
         private volatile Key[] keys = new Key[1];
-        private volatile int[] prefixes = new int[1];
+        private volatile long[] prefixes = new long[1];
         private volatile int size;
 
         /** Stands for it in the keys of a cache, without keeping it. */
@@ -88,10 +88,15 @@ public final class TermDictionaries {
             return keys[known];
         }
 
-        /** Its first four bytes, in their order. */
-        int prefixOf(int id) {
+        /** Its first eight bytes, in their order. */
+        long prefixOf(int id) {
             int known = Objects.checkIndex(id, size);
             return prefixes[known];
+        }
+
+        /** Negative if it lacks the term. */
+        int find(Key key) {
+            return ids.getOrDefault(key, -1);
         }
 
         /** @param memory pays for a new term, so that one search cannot fill the heap */
@@ -111,8 +116,8 @@ public final class TermDictionaries {
                 Key[] grown = ArrayUtil.grow(keys, id + 1);
                 grown[id] = key;
                 keys = grown;
-                int[] starts = ArrayUtil.grow(prefixes, id + 1);
-                starts[id] = (int) (TermOrder.keyOf(new BytesRef(requireNonNull(key.term()))) >> Integer.SIZE);
+                long[] starts = ArrayUtil.grow(prefixes, id + 1);
+                starts[id] = TermOrder.keyOf(new BytesRef(requireNonNull(key.term())));
                 prefixes = starts;
                 size = id + 1;
                 return id;

@@ -76,8 +76,13 @@ record TermGrouping(
     }
 
     @Override
-    public int prefixOf(int bucket) {
+    public long prefixOf(int bucket) {
         return dictionary.prefixOf(bucket);
+    }
+
+    @Override
+    public int bucketOf(Key key) {
+        return dictionary.find(key);
     }
 
     @Override

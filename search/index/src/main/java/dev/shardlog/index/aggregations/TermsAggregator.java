@@ -3,7 +3,6 @@ package dev.shardlog.index.aggregations;
 import dev.shardlog.index.aggregations.Bucketing.Chosen;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
-import dev.shardlog.query.aggregations.BucketOrder;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.TermsAggregation;
 import dev.shardlog.query.model.Key;
@@ -25,6 +24,9 @@ final class TermsAggregator {
     /** If the last bucket that is shown has no more documents here, others that are left out nearly always come into doubt. */
     private static final int FEW_DOCUMENTS = 3;
 
+    /** @param error the most documents of a bucket that was left out, but at least 1; or 0 if none was */
+    private record Choice(List<Chosen> kept, long error) {}
+
     private TermsAggregator() {}
 
     static Bucketing sourceOf(Aggregator aggregator, TermsAggregation terms) {
@@ -45,7 +47,10 @@ final class TermsAggregator {
     static Buckets run(Aggregator aggregator, TermsAggregation terms, List<Aggregation> children, Matches docs)
             throws IOException {
         Bucketing source = sourceOf(aggregator, terms);
-        return choose(source, source.count(docs), terms, children, docs);
+        Counts counts = source.count(docs);
+        Buckets chosen = choose(source, counts, terms, children, docs);
+        counts.release();
+        return chosen;
     }
 
     /** @param counts of these documents */
@@ -56,18 +61,45 @@ final class TermsAggregator {
         filter(source, terms, counts);
         Counts shown =
                 terms.minDocuments() == 0 ? filter(source, terms, source.count(aggregator.everything())) : counts;
-        Commonest commonest = !terms.keepsCommonest()
-                        || terms.candidates()
-                                >= Math.min(counts.sum(), source.grouping().size())
-                ? null
-                : new Commonest(counts, terms.candidates() + 1);
-        int wanted = commonest != null && children.isEmpty() && aggregator.mayChooseCandidates()
-                ? candidatesOf(terms, commonest, source.grouping())
-                : terms.candidates();
-        Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
+        Choice choice = terms.keepsCommonest() ? commonestOf(source, counts, terms, children.isEmpty()) : null;
+        if (choice == null || (choice.error() == 0 && terms.minDocuments() == 0)) {
+            choice = firstOf(source, counts, shown, terms);
+        }
+
+        List<Chosen> kept = choice.kept();
+        Set<Key> lacking = new LinkedHashSet<>(terms.sought());
+        if (!lacking.isEmpty()) {
+            kept.forEach(bucket -> lacking.remove(bucket.counted().key()));
+            for (Key key : List.copyOf(lacking)) {
+                int number = source.grouping().bucketOf(key);
+                if (number >= 0 && counts.of(number) > 0) {
+                    kept.add(source.choose(number, counts.of(number)));
+                    lacking.remove(key);
+                }
+            }
+            kept.sort(orderOf(terms));
+        }
+        aggregator.budget.countBuckets(kept.size() + lacking.size());
+        long others = counts.sum();
+        for (Chosen bucket : kept) {
+            others -= bucket.counted().documents();
+        }
+        List<Buckets.Bucket> buckets = source.descend(kept, children, docs);
+        lacking.forEach(key -> buckets.add(new Buckets.Bucket(key, 0, List.of())));
+        return new Buckets(buckets, others, choice.error());
+    }
+
+    private static Comparator<Chosen> orderOf(TermsAggregation terms) {
+        return Comparator.comparing(Chosen::counted, terms.roughOrder());
+    }
+
+    /** For any order. */
+    private static Choice firstOf(Bucketing source, Counts counts, Counts shown, TermsAggregation terms) {
+        int wanted = terms.candidates();
+        Comparator<Chosen> order = orderOf(terms);
         // One more than is wanted tells how many documents those left out can have.
         PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
-        Counts.Visitor offer = (number, anywhere) -> {
+        shown.forEach((number, anywhere) -> {
             Chosen bucket = source.choose(number, counts.of(number));
             if (worstFirst.size() <= wanted) {
                 worstFirst.add(bucket);
@@ -76,45 +108,29 @@ final class TermsAggregator {
                 worstFirst.add(bucket);
             }
             return 1;
-        };
-        if (commonest == null) {
-            shown.forEach(offer);
-        } else {
-            commonest.visit(
-                    wanted + 1,
-                    terms.order().stream().noneMatch(level -> level.by() == BucketOrder.By.KEY && level.descending()),
-                    source.grouping(),
-                    offer);
-            if (worstFirst.size() <= wanted && terms.minDocuments() == 0) {
-                worstFirst.clear();
-                shown.forEach(offer);
-            }
-        }
-
+        });
         // A term with no documents may still be shown, so leaving one out is an error too.
         long error = worstFirst.size() > wanted
                 ? Math.max(1, worstFirst.remove().counted().documents())
                 : 0;
         List<Chosen> kept = new ArrayList<>(worstFirst);
-        Set<Key> lacking = new LinkedHashSet<>(terms.sought());
-        if (!lacking.isEmpty()) {
-            kept.forEach(bucket -> lacking.remove(bucket.counted().key()));
-            counts.forEach((number, count) -> {
-                if (lacking.remove(source.grouping().keyOf(number))) {
-                    kept.add(source.choose(number, count));
-                }
-                return 1;
-            });
-        }
         kept.sort(order);
-        aggregator.budget.countBuckets(kept.size() + lacking.size());
-        long others = counts.sum()
-                - kept.stream()
-                        .mapToLong(bucket -> bucket.counted().documents())
-                        .sum();
-        List<Buckets.Bucket> buckets = source.descend(kept, children, docs);
-        lacking.forEach(key -> buckets.add(new Buckets.Bucket(key, 0, List.of())));
-        return new Buckets(buckets, others, error);
+        return new Choice(kept, error);
+    }
+
+    /** Of those that have documents. */
+    private static Choice commonestOf(Bucketing source, Counts counts, TermsAggregation terms, boolean childless) {
+        Grouping grouping = source.grouping();
+        Commonest commonest =
+                new Commonest(counts, (int) Math.min(terms.candidates(), Math.min(counts.sum(), grouping.size())) + 1);
+        int wanted = childless && source.aggregator().mayChooseCandidates()
+                ? candidatesOf(terms, commonest, grouping)
+                : terms.candidates();
+        List<Chosen> kept = new ArrayList<>();
+        for (int number : commonest.first(wanted, grouping, terms.breaksTiesByGreatestKey())) {
+            kept.add(source.choose(number, commonest.countAt(kept.size())));
+        }
+        return new Choice(kept, commonest.countAt(wanted));
     }
 
     /**
@@ -127,10 +143,11 @@ final class TermsAggregator {
         }
         int last = commonest.countAt(terms.size() - 1);
         if (last <= FEW_DOCUMENTS
+                && commonest.size() > terms.candidates()
                 && commonest.countAt(commonest.size() - 1) == 1
                 && commonest.size() <= BUCKETS_PER_ROUND
                 && commonest.termBytes(grouping) <= (long) BUCKETS_PER_ROUND * Bucketing.BUCKET_BYTES) {
-            return Math.max(terms.candidates(), commonest.size());
+            return commonest.size();
         }
         double useless = last * 2.0 / 3 - 3 * Math.sqrt(last);
         int wanted = terms.size();

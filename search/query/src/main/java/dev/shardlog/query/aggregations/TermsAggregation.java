@@ -48,6 +48,16 @@ public record TermsAggregation(
         return order.getFirst().by() == BucketOrder.By.COUNT && order.getFirst().descending();
     }
 
+    /** Whether, in the {@link #roughOrder}, the greatest key comes first among equal counts. */
+    public boolean breaksTiesByGreatestKey() {
+        for (BucketOrder level : order) {
+            if (level.by() != BucketOrder.By.COUNT) {
+                return level.by() == BucketOrder.By.KEY && level.descending();
+            }
+        }
+        return false;
+    }
+
     /** Whether a recount follows if the candidates do not settle the answer. */
     public boolean canAskForMore() {
         return thoroughCandidates > candidates;
