@@ -20,6 +20,16 @@ The writer no longer holds entries, and no longer guesses which senders are feed
 
 So a large burst on a lightly loaded partition is still paced, at its copies' full speed. Tolerating 2.5 s there would hold every price and get for that long whenever a reload begins.
 
+## Measured
+
+`feed-flood.json` cut down to four feeds for 25 s, on three cores that also ran the generator, so that all times are those of a starved machine. A row is one run, and the second also has other changes of the same day.
+The p99s are in ms: over the whole flood, and without its first 5 s.
+
+| | Feeds' writes a second | Query | Price | Text, worst second |
+|---|---|---|---|---|
+| Two pacers | 1,450 | 1,344; 1,412 | 3,273; 3,273 | 6,963; 6,963 |
+| One credit | 2,500 | 606; 481 | 2,096; 756 | 3,785; 2,265 |
+
 ## What failed
 
 These were tried in `FeedPacingTest`, whose copies differ in speed by about two, and against the model copies of `FeedCreditTest`.

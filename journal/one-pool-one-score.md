@@ -11,7 +11,7 @@
 
 | Part | Now | Deleted |
 |---|---|---|
-| Pool | A worker for each core, at ordinary priority | Overflow workers, lowering an overloaded token, and the rule for starved ones |
+| Pool | A worker for each core. It, inverting and merging get a quarter of the weight of the loops and of applying | Overflow workers, lowering an overloaded token, and the rule for starved ones |
 | Score | Reported wait, lateness beyond twice the usual time, and own open requests. Another zone costs 2 ms and half a usual answer | Three thresholds, and shunning for lost races |
 | Cancelling | The winner's gateway takes back the other requests, if they still wait | |
 | Admission | The window closes once every copy in service reports a standing queue. A queue stands once wait times duration passes 0.2 s², so 100 ms may last 2 s | The fixed half second, and the report of being cold |
@@ -42,6 +42,21 @@ The unsteady rows and the zone's had a quarter of a usual answer as the zone's p
 | Cancelling | p99 from 246 and 231 ms to 176 and 184 |
 
 After a slow second of all copies, a search used to run 1.3 to 1.6 tasks for each partition. It now runs 1.04, but sends 1.2 to 1.9 requests, and a cancellation for most of the extra ones.
+
+## The pool's weight
+
+**It was a wrong guess that the pool could run at ordinary priority.** The simulator has no applying to starve. On real, full cores, the pool took the time of the loops that refuse and of the thread that applies prices.
+Lowering only searches had put them below inverting and merging. Now all three are lowered alike, at all times.
+
+Real processes on three cores that also ran the generator: two indexers, 80,000 products and 150 writes a second. Searches rose from 110 to 600 a second. A row is one run.
+
+| | Goodput | Refusals' p99, ms | Acknowledgements' p99, before and in it | A price's p99 in it |
+|---|---|---|---|---|
+| Before | 265 | 1,080 | 37, 126 | 1,759 |
+| One pool at ordinary priority | 280 | 436 | 131, 132 | 1,289 |
+| **One pool at a quarter** | 364 | 158 | 40, 59 | 405 |
+
+With cold indexers and a step from 25 to 900 a second, the pool at ordinary priority served 64 a second and the old workers 181. The rows after the first also have other changes of the same day.
 
 ## Not built
 

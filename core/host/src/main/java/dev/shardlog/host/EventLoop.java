@@ -176,8 +176,13 @@ public final class EventLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public Worker lesserWorker(String job) {
+        return worker(job, () -> Niceness.lowerThisThread(Niceness.QUARTER));
+    }
+
+    @Override
     public Worker backgroundWorker(String job) {
-        return worker(job, Niceness::lowerThisThread);
+        return worker(job, () -> Niceness.lowerThisThread(Niceness.TENTH));
     }
 
     private Worker worker(String job, Runnable first) {

@@ -12,14 +12,16 @@ import org.slf4j.LoggerFactory;
 final class Niceness {
     private static final Logger LOG = LoggerFactory.getLogger(Niceness.class);
 
-    /** A tenth of an ordinary thread's share, where they compete. */
-    private static final int STEPS = 10;
+    /** The steps that leave a thread so much of an ordinary one's share, where they compete. */
+    static final int QUARTER = 6;
+
+    static final int TENTH = 10;
 
     private Niceness() {}
 
     /** Only on Linux does a thread have a niceness of its own. Elsewhere it does nothing. */
     @SuppressWarnings("restricted") // Nodes run with native access, which their sockets need too.
-    static void lowerThisThread() {
+    static void lowerThisThread(int steps) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }
@@ -27,7 +29,7 @@ final class Niceness {
             Linker linker = Linker.nativeLinker();
             MethodHandle nice = linker.downcallHandle(
                     linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-            var _ = (int) nice.invokeExact(STEPS);
+            var _ = (int) nice.invokeExact(steps);
         } catch (Throwable refused) {
             LOG.warn("a background thread keeps its priority: {}", refused.toString());
         }

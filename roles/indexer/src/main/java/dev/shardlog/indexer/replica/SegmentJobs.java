@@ -60,7 +60,7 @@ public final class SegmentJobs {
 
         private static List<Worker> workers(Loop loop, String name, int count) {
             return IntStream.range(0, count)
-                    .mapToObj(n -> loop.worker(name + "-" + n))
+                    .mapToObj(n -> loop.lesserWorker(name + "-" + n))
                     .toList();
         }
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The workers that run searches, one for each core. Each token has a queue, and the queues share the workers' time evenly. What
  * finds no worker waits here and not in the kernel, so the gateways hear of it at once. See journal/one-pool-one-score.md.
  *
+ * <p>They share the cores evenly with inverting and merging, and all three give way to the loops and to applying.
+ *
  * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. A token whose searches are far dearer than the
  * others' runs only on a few background workers, whose threads give way to all others.
  */
@@ -65,7 +67,7 @@ public final class SearchWorkers {
         this.count = count;
         this.perCostlyToken = Math.max(1, count / WORKERS_PER_COSTLY_SEARCH);
         for (int worker = 0; worker < count; worker++) {
-            idle.add(loop.worker("search-" + worker));
+            idle.add(loop.lesserWorker("search-" + worker));
         }
         for (int worker = 0; worker < 2 * perCostlyToken; worker++) {
             idleInBackground.add(loop.backgroundWorker("search-" + (count + worker)));

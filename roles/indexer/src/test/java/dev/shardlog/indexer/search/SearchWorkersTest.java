@@ -78,7 +78,7 @@ class SearchWorkersTest {
                 Loop.class.getClassLoader(),
                 new Class<?>[] {Loop.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "worker" -> ordinary;
+                    case "lesserWorker" -> ordinary;
                     case "backgroundWorker" -> stuckWorker(() -> {});
                     default -> method.invoke(node, arguments);
                 });

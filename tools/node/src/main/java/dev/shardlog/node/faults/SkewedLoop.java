@@ -70,6 +70,11 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     }
 
     @Override
+    public Worker lesserWorker(String name) {
+        return real.lesserWorker(name);
+    }
+
+    @Override
     public Worker backgroundWorker(String name) {
         return real.backgroundWorker(name);
     }
