@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -75,6 +76,15 @@ public sealed interface MemberCommand extends Command {
                 draft.note(0, "removed " + name);
             }
             Ownership.adoptOrphans(draft);
+        }
+    }
+
+    /** The metadata leader names the next {@link Seating}. It is the last command of its group. */
+    @WireName("Reseat")
+    record Reseat(int term, List<Address> members, List<Long> tickets) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            new Seating(draft.version(), term, members, tickets).storeIn(draft);
         }
     }
 

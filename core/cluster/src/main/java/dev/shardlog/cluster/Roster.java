@@ -145,12 +145,9 @@ public final class Roster {
         List<String> others = draft.settings.expected(role);
         switch (role) {
             case METADATA -> {
-                if (member != null && member.up()) {
-                    throw Failure.conflict(name + " is running; stop it, and take it off the members' lists, first");
-                }
                 if (others.size() < LEAST_MEMBERS && !draft.replaysOldLog()) {
-                    throw Failure.conflict("the metadata store needs " + LEAST_MEMBERS + " members; put another in "
-                            + name + "'s place on the members' lists first, or start it again with an empty disk");
+                    throw Failure.conflict("the metadata store needs " + LEAST_MEMBERS
+                            + " members; add another first, or start " + name + " again with an empty disk");
                 }
             }
             case OBJECT_STORE ->

@@ -77,6 +77,9 @@ public record Condition(
 
     public static final String NEWEST_AUTHORITY = "newest_authority_s";
 
+    /** 1 for a metadata member that does not vote. */
+    public static final String SPARE = "spare";
+
     /** The metadata leader adds it to a writer's figures: 1 once the writer has shown that it can take more shards. */
     public static final String FIT = "fit";
 

@@ -58,7 +58,9 @@ final class Departures {
                 state.members(Role.COORDINATOR).stream().anyMatch(other -> other.up() && !state.isLeaving(other.name()))
                         ? Optional.empty()
                         : Optional.of("its duties to a coordinator that is up");
-            case METADATA, OBJECT_STORE -> Optional.empty();
+            // The metadata leader lets it go.
+            case METADATA -> Optional.of("its seat and its notes");
+            case OBJECT_STORE -> Optional.empty();
         };
     }
 

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ArchiveCommand;
 import dev.shardlog.cluster.ArchiveDoubt;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
+import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
@@ -29,6 +31,7 @@ import io.microraft.exception.IndeterminateStateException;
 import io.microraft.exception.NotLeaderException;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,6 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A member's part in Raft: MicroRaft, assembled on this node's loop, network and store, and applying to a feed. */
+@SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
 final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
     private static final int MAX_UNCOMMITTED = 4096;
@@ -52,6 +56,7 @@ final class Consensus {
     private final Loop loop;
     private final Address self;
     private final long run;
+    private final long seating;
     private final MemberStore store;
     private final Feed feed;
     private final Decider decider;
@@ -73,12 +78,14 @@ final class Consensus {
     private @Nullable Address leader;
     private boolean closed;
 
+    private final Set<CompletableFuture<Done>> unanswered = new LinkedHashSet<>();
+
     /** {@code differs} runs if a patch shows that this member's state is not the leader's. */
     Consensus(
             Loop loop,
             Network network,
             Runs runs,
-            Image.Seat seat,
+            Seats seats,
             MemberStore store,
             Feed feed,
             Transfers transfers,
@@ -86,6 +93,8 @@ final class Consensus {
             Set<Address> restarted,
             boolean isOnCopy,
             Runnable differs) {
+        Image.Seat seat = seats.seat();
+        this.seating = seats.version();
         this.versionAtGate = store.image().latest().version();
         this.restarts = new Restarts(seat.members().size(), restarted, versionAtGate);
         this.isOnCopy = isOnCopy;
@@ -93,15 +102,15 @@ final class Consensus {
         this.run = runs.own();
         this.store = store;
         this.feed = feed;
-        this.decider = new Decider(tuning.release(), tuning.sessionCapacity(), seat.members());
+        this.decider = new Decider(tuning.release(), tuning.sessionCapacity());
         RaftCodec codec = new RaftCodec(seat.members());
         RoundTrips trips = new RoundTrips(loop, seat.members().size());
         this.scheduler = new RaftScheduler(loop, store.flushTimes(), trips);
         this.successors = new Successors(loop, store.flushTimes());
         this.forwarder = new Forwarder(loop, network);
         this.loop = loop;
-        this.transport = new RaftTransport(
-                loop, network, runs, self, seat.members(), codec, transfers, successors, trips, tuning.release());
+        this.transport =
+                new RaftTransport(loop, network, runs, seats, codec, transfers, successors, trips, tuning.release());
         this.machine = new Machine(loop, feed, store.tip().index(), differs);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
@@ -120,7 +129,12 @@ final class Consensus {
                 })
                 .build();
         this.node = built;
-        scheduler.afterEachTask(this::noticeLeader);
+        scheduler.afterEachTask(() -> {
+            noticeLeader();
+            if (hasEnded(feed.state())) {
+                loop.execute(() -> seats.reach(feed.ledger()));
+            }
+        });
         loop.execute(this::watchDisk);
         loop.when(
                 built.start(),
@@ -140,6 +154,11 @@ final class Consensus {
                 .setAppendEntriesRequestBatchSize(MAX_APPEND_ENTRIES)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
+    }
+
+    /** Whether the next seating takes over from this state. */
+    private boolean hasEnded(ClusterState state) {
+        return state.isCreated() && Seating.versionIn(state) > seating;
     }
 
     private void noticeLeader() {
@@ -220,6 +239,9 @@ final class Consensus {
             ahead = feed.ledger();
             store.entriesAfter(machine.applied).forEach(entry -> ahead = ahead.after(entry.decision()));
         }
+        if (hasEnded(ahead.state())) {
+            return failedFuture(membersChange());
+        }
         Testimony dispute = Eras.dispute(ahead.state());
         if (dispute != null) {
             return failedFuture(Failure.retryable(self + " waits for " + Witnesses.newerDisk(dispute)));
@@ -270,12 +292,25 @@ final class Consensus {
 
     /** Commits an entry that changes nothing. It completes while this member is still the leader. */
     CompletableFuture<Done> barrier() {
-        return result(node.replicate(Decision.NOTHING));
+        return result(node.replicate(Decision.NOTHING)).thenApply(this::requireInCharge);
     }
 
     /** Completes once the feed holds every command committed before this call. */
     CompletableFuture<Done> read() {
-        return result(node.query(Decision.NOTHING, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+        return result(node.query(Decision.NOTHING, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()))
+                .thenApply(this::requireInCharge);
+    }
+
+    /** A majority of this group says nothing of what the next has committed. */
+    private Done requireInCharge(Done confirmed) {
+        if (hasEnded(feed.state())) {
+            throw membersChange();
+        }
+        return confirmed;
+    }
+
+    private static Failure membersChange() {
+        return Failure.retryable("the members are changing");
     }
 
     /** Leaves Raft as a crash would, once its loop is closed too. */
@@ -283,9 +318,16 @@ final class Consensus {
         closed = true;
         transport.close();
         forwarder.leaderChanged();
+        List.copyOf(unanswered).forEach(call -> call.completeExceptionally(Failure.unknown(self + " has left Raft")));
     }
 
     private CompletableFuture<Done> result(CompletableFuture<Ordered<Done>> ordered) {
+        CompletableFuture<Done> result = translated(ordered);
+        unanswered.add(result);
+        return result.whenComplete((done, error) -> unanswered.remove(result));
+    }
+
+    private CompletableFuture<Done> translated(CompletableFuture<Ordered<Done>> ordered) {
         return ordered.handle((value, error) -> switch (error) {
             case null -> Done.DONE;
             case NotLeaderException notLeader -> throw Failure.retryable(self + " is not the leader");

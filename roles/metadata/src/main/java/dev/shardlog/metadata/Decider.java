@@ -4,23 +4,17 @@ import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.EraCommand;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Release;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.feed.MetadataProtocol.Stamp;
 import dev.shardlog.cluster.feed.Patch;
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's rules for a command: whether it may act, and what it changes. They run once, and only here. */
-record Decider(Release release, int sessionCapacity, List<Address> voters) {
+record Decider(Release release, int sessionCapacity) {
     private static final int MAX_REASON_CHARS = 1000;
 
     private static final Refusal OVERTAKEN =
@@ -78,7 +72,6 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
             throw Failure.conflict(
                     "the metadata leader knows formats up to " + release.format() + "; upgrade it first");
         }
-        requireVotersKept(before.state(), after);
         Patch.Step step = Patch.between(before, after);
         int bytes = step.patch().rows().length;
         if (bytes > MetadataProtocol.MAX_PATCH_BYTES) {
@@ -87,28 +80,6 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
                     "a change of " + bytes + " bytes passes the limit of " + MetadataProtocol.MAX_PATCH_BYTES);
         }
         return step;
-    }
-
-    /** Health would no longer miss a member that was removed, while Raft still counted on it. */
-    private void requireVotersKept(ClusterState before, ClusterState after) {
-        if (!before.settings().equals(after.settings())) {
-            Map<Address, String> dropped = expectedVoters(before);
-            dropped.keySet().removeAll(expectedVoters(after).keySet());
-            if (!dropped.isEmpty()) {
-                throw Failure.conflict(String.join(", ", new TreeSet<>(dropped.values()))
-                        + " is still on the members' lists; take it off, and restart them, first");
-            }
-        }
-    }
-
-    private Map<Address, String> expectedVoters(ClusterState state) {
-        Map<Address, String> names = new HashMap<>();
-        for (Member member : state.members(Role.METADATA)) {
-            if (voters.contains(member.address()) && !state.isLeaving(member.name())) {
-                names.put(member.address(), member.name());
-            }
-        }
-        return names;
     }
 
     /** A command's bug fails that command, and not the leader. */

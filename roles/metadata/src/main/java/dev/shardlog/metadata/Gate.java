@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * Either way it has no vote left in the term that it takes. An answer stays good for the whole run, because all that
  * matters is that it was given after the run began.
  *
- * <p>The list of members changes only here, the second way, and only if most of the stored list has come along. Those
+ * <p>All this holds within one {@link Seats seating}. A configured list changes only here, the second way, and only if most of the stored list has come along. Those
  * that were left out are then too few to elect a leader of their own.
  *
  * <p>The second way needs a sound copy of every command among the answers, although any one disk may be bad. A lone member has no
@@ -65,7 +65,7 @@ final class Gate {
 
     /** Asks a member, gated or running, how far it has come. {@code version} is that on the caller's disk. */
     @WireName("metadata.survey-member")
-    record SurveyMember(Address from, long run, Address to, List<Address> members, long version)
+    record SurveyMember(Address from, long run, Address to, long seating, List<Address> members, long version)
             implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
@@ -99,6 +99,7 @@ final class Gate {
     private final Runs runs;
     private final Address self;
     private final List<Address> members;
+    private final Seats seats;
     private final Release release;
     private final Image stored;
     private final ClusterState storedState;
@@ -120,30 +121,28 @@ final class Gate {
     private boolean copying;
     private boolean barrierFailed;
 
-    Gate(
-            Loop loop,
-            Network network,
-            Runs runs,
-            Address self,
-            List<Address> members,
-            StoreFormat.Contents disk,
-            Release release) {
+    Gate(Loop loop, Network network, Runs runs, Seats seats, StoreFormat.Contents disk, Release release) {
         this.release = release;
         this.runs = runs;
 
         this.loop = loop;
         this.network = network;
-        this.self = self;
-        this.members = members;
+        this.seats = seats;
+        this.self = seats.seat().self();
+        this.members = seats.members();
         this.handOverTimeout = new GrowingTimeout(loop, loop.timings().dial(), LONGEST_HANDOVER);
         this.openedNs = loop.awakeNs();
         this.source = self;
         this.storedState = disk.image().latest();
         Testimony dispute = Eras.dispute(storedState);
-        this.stored = dispute == null ? disk.image() : disk.image().emptied();
-        boolean forgetful = disk.damaged() || stored.tip().index() == 0;
+        this.stored =
+                dispute != null && seats.owns(disk.image()) ? disk.image().emptied() : seats.startingFrom(disk.image());
+        boolean forgetful = disk.damaged()
+                || dispute != null
+                || disk.image().tip().index() == 0
+                || stored.tip().index() == 0;
         this.held = stored;
-        this.heldState = dispute == null ? storedState : ClusterState.UNCREATED;
+        this.heldState = stored.latest();
         StoreFormat.Mark whole = disk.whole();
         note(
                 self,
@@ -169,6 +168,11 @@ final class Gate {
     /** The image to store and to start from. */
     CompletableFuture<Image> passed() {
         return passed;
+    }
+
+    /** The members have changed, so it never passes. */
+    void close() {
+        passed.completeExceptionally(Failure.retryable("the members have changed"));
     }
 
     /** The members for which only a disk vouches, this one among them. */
@@ -251,7 +255,8 @@ final class Gate {
                 loop.when(
                         network.call(
                                 member,
-                                new SurveyMember(self, runs.own(), member, members, storedState.version()),
+                                new SurveyMember(
+                                        self, runs.own(), member, seats.version(), members, storedState.version()),
                                 loop.timings().dial()),
                         standing -> {
                             asked.remove(member);
@@ -311,6 +316,9 @@ final class Gate {
                 member.ask(new HandOver(barrier)).thenCompose(first -> ImagePieces.fetch(member, first, release)),
                 image -> {
                     copying = false;
+                    if (!seats.owns(image)) {
+                        return;
+                    }
                     if (barrier) {
                         // Otherwise that leader is of an old history, and stops when it hears the same nodes.
                         ClusterState leaders = image.latest();

@@ -1,6 +1,5 @@
 package dev.shardlog.metadata;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -12,21 +11,15 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.client.DifferenceReport;
 import dev.shardlog.cluster.feed.MetadataProtocol;
-import dev.shardlog.cluster.feed.MetadataProtocol.AskList;
-import dev.shardlog.cluster.feed.MetadataProtocol.AskSound;
 import dev.shardlog.cluster.feed.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
-import dev.shardlog.cluster.feed.MetadataProtocol.DeclareMemberLost;
-import dev.shardlog.cluster.feed.MetadataProtocol.DeclareWitnessLost;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.feed.MetadataProtocol.LocateMember;
-import dev.shardlog.cluster.feed.MetadataProtocol.MemberList;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
-import dev.shardlog.cluster.feed.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
 import dev.shardlog.cluster.feed.MetadataProtocol.Testify;
 import dev.shardlog.cluster.feed.StatePieces;
@@ -53,9 +46,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One member of the metadata store. It waits at its {@link Gate}, stores what it learned there, and then runs Raft. */
+/** One member of the metadata store. It waits at its {@link Gate}, stores what it learned there, and then runs Raft, until the {@link Seats} change. */
 public final class MetadataMember {
     /** The parts that exist once the gate is passed. */
     private record Running(
@@ -75,7 +70,7 @@ public final class MetadataMember {
     private final Runs runs;
     private final Disk disk;
     private final Address self;
-    private final List<Address> members;
+    private final Seats seats;
     private final MetadataTuning tuning;
     private final Feed feed;
     private final Transfers transfers;
@@ -85,33 +80,41 @@ public final class MetadataMember {
     private @Nullable Gate gate;
     private @Nullable Running running;
     private boolean isOnCopy;
+    private Supplier<Stream<Address>> contacts = Stream::empty;
+
+    /** Counts the times that it has left Raft or its gate, so that what was begun before is dropped. */
+    private int departures;
 
     /**
      * Reads the disk and starts. Call it on the loop.
      *
-     * @param members all of them, {@code self} included: one, three or five
+     * @param members one, three or five, which count until the members are first changed. Without {@code self}, it starts as a spare
      */
     public MetadataMember(
             Loop loop, Network network, Disk disk, Address self, List<Address> members, MetadataTuning tuning) {
         if (!List.of(1, 3, 5).contains(members.size()) || Set.copyOf(members).size() != members.size()) {
             throw Failure.invalid("the metadata store needs 1, 3 or 5 different members, not " + members);
         }
-        if (!members.contains(self)) {
-            throw Failure.invalid(self + " is not among the metadata members " + members);
-        }
         this.loop = loop;
         this.network = network;
         this.runs = new Runs(loop, network);
         this.disk = disk;
         this.self = self;
-        this.members = List.copyOf(members);
         this.tuning = tuning;
         this.feed = new Feed(loop, tuning.feedCommands());
         this.transfers = new Transfers(loop, network);
         this.diskWorker = loop.worker("metadata-disk");
         this.difference = new DifferenceReport(loop);
+        this.seats = new Seats(
+                loop, network, transfers, new Image.Seat(List.copyOf(members), self), tuning.release(), this::takeSeat);
         openGate();
+        loop.every(loop.timings().election(), () -> {
+            if (running == null || !running.consensus().knowsLeader()) {
+                seats.compareWith(Stream.concat(seats.members().stream(), contacts.get()));
+            }
+        });
         serveMembers();
+        new GateServer(loop, network, seats, () -> Optional.ofNullable(gate)).serve();
         serveNodes();
         var _ = new TailWitness(
                 loop,
@@ -135,6 +138,11 @@ public final class MetadataMember {
         }
     }
 
+    /** Also asks the members in this state who votes now, since those in its configuration may all have been replaced. */
+    public void findMembersIn(Supplier<ClusterState> ofItsNode) {
+        contacts = () -> ofItsNode.get().members(Role.METADATA).stream().map(Member::address);
+    }
+
     /** What the node's heartbeats should say. */
     public Condition condition() {
 
@@ -147,6 +155,8 @@ public final class MetadataMember {
                 Map.of(
                         "mended_files",
                         running == null ? 0 : running.store().mends(),
+                        Condition.SPARE,
+                        seats.isSpare() ? 1L : 0L,
                         Condition.DOWN_AFTER_MILLIS,
                         loop.timings().patientSilence().toMillis()),
                 problems);
@@ -156,11 +166,14 @@ public final class MetadataMember {
         if (gate != null) {
             return gate.waitingFor();
         }
+        if (running == null) {
+            return seats.isSpare() ? seats.complaint() : "its disk";
+        }
         Testimony dispute = Eras.dispute(feed.state());
         if (dispute != null) {
             return Witnesses.newerDisk(dispute);
         }
-        return running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + members;
+        return running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + seats.members();
     }
 
     /** Call it at once if the disk is a copy, which may be a backup. Completes once the store has doubted it, or had no need to. */
@@ -201,41 +214,60 @@ public final class MetadataMember {
     }
 
     private void openGate() {
+        StoreFormat.Contents stored;
         try {
-            gate = new Gate(
-                    loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
-
+            stored = MemberStore.read(disk, tuning.release());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
-        loop.when(
-                gate.passed()
-                        .thenCompose(image -> diskWorker.run(() -> {
-                            MemberStore.write(disk, image);
-                            return image;
-                        })),
-                this::run,
-                loop::fail);
+        seats.load(stored.image());
+        if (!seats.isSpare()) {
+            Gate opened = new Gate(loop, network, runs, seats, stored, tuning.release());
+            gate = opened;
+            storeAndRun(opened.passed(), opened::restarted);
+        }
     }
 
-    private void run(Image image) {
+    /** With a ticket, no earlier run has promised the new group anything, and that is all that the gate is for. */
+    private void takeSeat(boolean hasTicket) {
+        leave();
+        if (hasTicket) {
+            storeAndRun(completedFuture(seats.startingFrom(Image.EMPTY)), Set::of);
+        } else {
+            feed.install(ReplicatedState.EMPTY);
+            openGate();
+        }
+    }
+
+    private void storeAndRun(CompletableFuture<Image> taken, Supplier<Set<Address>> restarted) {
+        int before = departures;
+        loop.when(
+                taken.thenCompose(image -> diskWorker.run(() -> {
+                    MemberStore.write(disk, image);
+                    return image;
+                })),
+                image -> {
+                    if (departures == before) {
+                        run(image, restarted.get());
+                    }
+                },
+                failure -> {
+                    if (departures == before) {
+                        loop.fail(failure);
+                    }
+                });
+    }
+
+    private void run(Image image, Set<Address> restarted) {
+        seats.load(image);
         try {
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
             Consensus consensus = new Consensus(
-                    scope,
-                    network,
-                    runs,
-                    new Image.Seat(members, self),
-                    store,
-                    feed,
-                    transfers,
-                    tuning,
-                    requireNonNull(gate).restarted(),
-                    isOnCopy,
-                    this::startAgain);
-            List<Address> others =
-                    members.stream().filter(member -> !member.equals(self)).toList();
+                    scope, network, runs, seats, store, feed, transfers, tuning, restarted, isOnCopy, this::startAgain);
+            List<Address> others = seats.members().stream()
+                    .filter(member -> !member.equals(self))
+                    .toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
             FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats);
             running = new Running(
@@ -247,6 +279,7 @@ public final class MetadataMember {
                     detector,
                     new Fitness(scope, network, consensus, feed, heartbeats));
 
+            var _ = new Reseater(scope, network, consensus, feed, seats.members());
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {
@@ -276,20 +309,31 @@ public final class MetadataMember {
     }
 
     private void returnToGate() {
-        Running parts = running();
-        parts.loop().close();
-        parts.consensus().close();
-        parts.store().close();
-        running = null;
+        leave();
         feed.install(ReplicatedState.EMPTY);
         openGate();
+    }
+
+    private void leave() {
+        departures++;
+        Running parts = running;
+        running = null;
+        if (parts != null) {
+            parts.loop().close();
+            parts.consensus().close();
+            parts.store().close();
+        }
+        if (gate != null) {
+            gate.close();
+            gate = null;
+        }
     }
 
     private void serveMembers() {
         network.serve(SurveyMember.class, survey -> {
             RaftTransport.requireAddressee(self, survey.to());
-            if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
-                throw Failure.invalid("it lists other members: " + members);
+            if (survey.seating() != seats.version() || !seats.seat().isAmong(survey.members())) {
+                throw Failure.invalid("it lists other members: " + seats.members());
             }
             runs.met(survey.from(), survey.run());
             if (isDisputed()) {
@@ -308,7 +352,7 @@ public final class MetadataMember {
                     null,
                     leads(),
                     running().consensus().isAtWork(),
-                    new Image.Seat(members, self),
+                    seats.seat(),
                     0,
                     null));
         });
@@ -329,49 +373,6 @@ public final class MetadataMember {
         });
         network.serve(
                 AskWaitingFor.class, request -> completedFuture(condition().waitingFor()));
-        network.serve(CreateCluster.class, request -> {
-            if (gate == null) {
-                throw Failure.conflict("the cluster exists already");
-            }
-            if (!self.equals(CreateCluster.founder(members))) {
-                throw Failure.invalid(self + " lists other members: " + members);
-            }
-            gate.create(Image.created(request.first()));
-            return Done.now();
-        });
-        network.serve(AskList.class, request -> completedFuture(new MemberList(members)));
-        network.serve(AskSound.class, request -> completedFuture(isSound()));
-        network.serve(ProbeMember.class, request -> probe(request.member()));
-        network.serve(
-                DeclareWitnessLost.class, request -> completedFuture(gate != null && gate.declareLost(request.node())));
-        network.serve(DeclareMemberLost.class, request -> {
-            if (gate == null) {
-                throw Failure.conflict(self + " waits for no member");
-            }
-            if (!gate.knows(request.member())) {
-                throw Failure.conflict(self + " does not wait for " + request.member());
-            }
-            gate.declareLost(request.member());
-            return Done.now();
-        });
-    }
-
-    private boolean isSound() {
-        return gate == null || !gate.standing().forgetful();
-    }
-
-    /** It calls only an address that it knows for a member's. */
-    private CompletableFuture<Boolean> probe(Address member) {
-        if (member.equals(self)) {
-            return completedFuture(isSound());
-        }
-        return members.contains(member) || (gate != null && gate.knows(member))
-                ? network.call(
-                                member,
-                                new AskSound(),
-                                loop.timings().metadataCall().dividedBy(4))
-                        .exceptionally(silence -> false)
-                : completedFuture(false);
     }
 
     private void serveNodes() {
@@ -427,8 +428,8 @@ public final class MetadataMember {
         }
         if (gate != null) {
             gate.hear(testimony);
-        } else {
-            running().disputes().hear(testimony);
+        } else if (running != null) {
+            running.disputes().hear(testimony);
         }
     }
 
@@ -481,6 +482,7 @@ public final class MetadataMember {
     }
 
     private Failure waiting() {
-        return Failure.retryable(self + " waits for " + condition().waitingFor());
+        return Failure.retryable(self
+                + (seats.isSpare() ? " is a spare" : " waits for " + condition().waitingFor()));
     }
 }

@@ -39,7 +39,8 @@ final class RaftTransport implements Transport {
 
     @Compact
     @WireName("metadata.raft-call")
-    record RaftCall(Address from, long run, Address to, PeerMessage message) implements Request<RaftAnswer> {}
+    record RaftCall(Address from, long run, long seating, Address to, PeerMessage message)
+            implements Request<RaftAnswer> {}
 
     /** {@code flushNs} is how long the sender's disk usually takes. */
     @Compact
@@ -50,6 +51,7 @@ final class RaftTransport implements Transport {
     private final Runs runs;
     private final Address self;
     private final List<Address> members;
+    private final long seating;
     private final RaftCodec codec;
     private final Transfers transfers;
     private final Successors successors;
@@ -66,8 +68,7 @@ final class RaftTransport implements Transport {
             Loop loop,
             Network network,
             Runs runs,
-            Address self,
-            List<Address> members,
+            Seats seats,
             RaftCodec codec,
             Transfers transfers,
             Successors successors,
@@ -78,11 +79,12 @@ final class RaftTransport implements Transport {
         this.transfers = transfers;
         this.release = release;
         this.pieceTimeout = new GrowingTimeout(loop, loop.timings().memberCall(), Duration.ofMinutes(1));
-        this.members = members;
+        this.members = seats.members();
+        this.seating = seats.version();
         this.loop = loop;
         this.network = network;
         this.runs = runs;
-        this.self = self;
+        this.self = seats.seat().self();
         this.codec = codec;
         this.quietUntilNs = loop.nowNs();
     }
@@ -92,6 +94,9 @@ final class RaftTransport implements Transport {
         node = started;
         network.serve(RaftCall.class, call -> {
             requireAddressee(self, call.to());
+            if (call.seating() != seating) {
+                throw Failure.retryable("the members have changed");
+            }
             // One that was taken off the list may still lead in its own eyes, and must get no help to commit.
             if (!members.contains(call.from())) {
                 throw Failure.invalid(call.from() + " is not among the members " + members);
@@ -177,7 +182,7 @@ final class RaftTransport implements Transport {
         loop.when(
                 network.call(
                                 to,
-                                new RaftCall(self, runs.own(), to, message),
+                                new RaftCall(self, runs.own(), seating, to, message),
                                 loop.timings().memberCall())
                         .whenComplete((answer, error) -> {
                             if (bulky) {

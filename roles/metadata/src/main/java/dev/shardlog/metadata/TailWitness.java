@@ -28,6 +28,8 @@ final class TailWitness {
     /** A segment is stored before it is linked, and a probe's never is. */
     private static final Duration UNLINKED_FOR = Duration.ofMinutes(1);
 
+    private static final Duration UNRECORDED_FOR = Duration.ofDays(1);
+
     private final Loop loop;
     private final Supplier<ClusterState> state;
     private final Supplier<Optional<Function<Command, CompletableFuture<?>>>> leader;
@@ -65,7 +67,13 @@ final class TailWitness {
 
     private void record() {
         ClusterState now = state.get();
-        if (!now.isCreated() || committing) {
+        if (!now.isCreated()) {
+            // A spare never learns what has been recorded.
+            heardAtNs.values().removeIf(atNs -> loop.hasElapsed(atNs, UNRECORDED_FOR));
+            tails.keySet().retainAll(heardAtNs.keySet());
+            return;
+        }
+        if (committing) {
             return;
         }
         Map<SegmentId, Long> recorded = StoredTails.recordedIn(now);
@@ -78,7 +86,6 @@ final class TailWitness {
                 recorded.putAll(tails);
                 recorded.keySet().removeIf(id -> !isUnended(id, now));
                 committing = true;
-                // A commit of a member that starts again is never answered.
                 loop.after(
                         loop.within(
                                 loop.timings().metadataCall(),

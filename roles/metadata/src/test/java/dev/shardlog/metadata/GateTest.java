@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenVersion;
@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -239,6 +238,7 @@ final class GateTest {
                                 new RaftCall(
                                         candidate,
                                         standing.run(),
+                                        0,
                                         rig.addresses.get(wiped),
                                         new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
                                 Duration.ofSeconds(1)))
@@ -343,21 +343,17 @@ final class GateTest {
     }
 
     @Test
-    void aMemberThatIsStillOnTheListCannotBeRemoved() {
+    void aMemberThatIsRemovedLosesItsSeatBeforeItLeaves() {
         Rig rig = Rig.running(15, 5);
         MetadataClient client = rig.client();
         for (Address address : rig.addresses) {
             Member stopped = new Member(address.host(), Role.METADATA, "a", "", address, "", 1, Liveness.DOWN);
             rig.world.await(client.commit(new MemberCommand.Join(stopped, 0)));
         }
-        Command removal = new MemberCommand.Dismiss("m4");
-        assertThatThrownBy(() -> rig.world.await(client.commit(removal)))
-                .hasMessageContaining("m4 is still on the members' lists");
-        rig.all().forEach(member -> rig.nodes[member].kill());
-        List<Address> three = rig.addresses.subList(0, 3);
-        IntStream.range(0, 3).forEach(member -> rig.start(member, rig.nodes[member].disk(), three, Rig.SMALL));
-        rig.settle();
-        assertThat(rig.world.await(client.commit(removal)).isLeaving("m4")).isTrue();
+        rig.world.await(client.commit(new MemberCommand.Dismiss("m4")));
+        rig.world.runUntil(
+                Duration.ofMinutes(1), "it has left", () -> client.state().hasLeft("m4"));
+        assertThat(Seating.of(client.state()).members()).hasSize(3).doesNotContain(rig.addresses.get(4));
     }
 
     @Test

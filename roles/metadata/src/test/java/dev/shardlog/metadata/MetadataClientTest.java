@@ -244,7 +244,7 @@ final class MetadataClientTest {
         node.detach(node.network()
                 .call(
                         rig.addresses.get(follower),
-                        new RaftCall(rig.addresses.get(rig.leader()), leadersRun, rig.addresses.get(follower), gap),
+                        new RaftCall(rig.addresses.get(rig.leader()), leadersRun, 0, rig.addresses.get(follower), gap),
                         Duration.ofSeconds(1)));
         rig.runMillis(10);
         assertThat(fatal).singleElement().isInstanceOf(IllegalArgumentException.class);

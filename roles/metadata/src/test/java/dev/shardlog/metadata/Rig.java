@@ -152,7 +152,7 @@ final class Rig {
     /** Asks a member as its own gate would. */
     Gate.Standing survey(SimNode probe, Address member) {
         return world.await(probe.network()
-                .call(member, new Gate.SurveyMember(member, 0, member, addresses, 0), Duration.ofSeconds(1)));
+                .call(member, new Gate.SurveyMember(member, 0, member, 0, addresses, 0), Duration.ofSeconds(1)));
     }
 
     /** Commits the fences {@code from} to {@code to} exclusive, which serve as writes that are easy to count. */

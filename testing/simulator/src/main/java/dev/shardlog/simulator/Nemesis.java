@@ -26,8 +26,16 @@ public final class Nemesis {
     private final FleetChanges fleet;
     private final List<Runnable> faults;
 
-    /** @param moves whether addresses change hands too, and the metadata members change */
-    public Nemesis(SimCluster cluster, Clients clients, boolean moves) {
+    /** The faults that a run has besides the usual ones. */
+    public enum Extra {
+        NONE,
+        /** Addresses change hands, and the metadata members are restarted on other lists. */
+        MOVES,
+        /** Metadata members are added and removed by command. */
+        SEATS
+    }
+
+    public Nemesis(SimCluster cluster, Clients clients, Extra extra) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.random = world.random();
@@ -48,7 +56,9 @@ public final class Nemesis {
                 .filter(fault -> random.nextInt(4) > 0)
                 .toList());
         faults.add(orders::order);
-        if (moves) {
+        if (extra == Extra.SEATS) {
+            faults.addAll(new SeatChanges(stage, disks).all());
+        } else if (extra == Extra.MOVES) {
             faults.addAll(new AddressChanges(stage, disks).all());
             faults.addAll(new MemberChanges(stage, disks).all());
         }

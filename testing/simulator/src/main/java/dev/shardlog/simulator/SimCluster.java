@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
@@ -44,6 +45,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Every role but the bundled object store, on simulated hosts. */
 public final class SimCluster {
@@ -338,7 +340,12 @@ public final class SimCluster {
 
     private Running attach(String name, SimDisk disk) {
         SimNode node = world.start(name, disk);
-        MetadataClient metadata = new MetadataClient(node, node.network(), members);
+        MetadataClient metadata = new MetadataClient(
+                node,
+                node.network(),
+                Stream.concat(members.stream(), Seating.of(newest).members().stream())
+                        .distinct()
+                        .toList());
         metadata.onChange(() -> saw(metadata.state()));
         Map<String, Backend> backends = new HashMap<>();
         Running process = new Running(

@@ -86,6 +86,7 @@ public final class SimRoles {
 
     MetadataMember startMetadata(List<Address> members) {
         MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
+        member.findMembersIn(metadata::state);
         member.hear(metadata.testimony());
         node.every(node.timings().heartbeat(), () -> presence.report(member.condition()));
         return member;

@@ -24,6 +24,9 @@ public final class Simulation {
     /** From this seed on, addresses also change hands, and the metadata members change. */
     public static final long FIRST_WITH_MOVES = 1_000_000_000;
 
+    /** From this seed on, the members change by command instead. */
+    public static final long FIRST_WITH_SEATS = 1_500_000_000;
+
     /** From this seed on, the metadata is destroyed or rewound, and recovered. */
     public static final long FIRST_WITH_DISASTERS = 2_000_000_000;
 
@@ -108,7 +111,12 @@ public final class Simulation {
                 return new Summary(
                         world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
             }
-            Nemesis nemesis = new Nemesis(cluster, clients, seed >= FIRST_WITH_MOVES);
+            Nemesis nemesis = new Nemesis(
+                    cluster,
+                    clients,
+                    seed >= FIRST_WITH_SEATS
+                            ? Nemesis.Extra.SEATS
+                            : seed >= FIRST_WITH_MOVES ? Nemesis.Extra.MOVES : Nemesis.Extra.NONE);
             story = nemesis.story();
             boolean waits = false;
             try {

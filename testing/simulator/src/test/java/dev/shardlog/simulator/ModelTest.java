@@ -159,6 +159,25 @@ class ModelTest {
         assertThat(search(LATE_WITNESS, definition, "-O0")).contains("assertion violated");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"seating.pml", "leaving-witness.pml"})
+    void aChangeOfMembersLosesNoCommandAndNoNote(String model) throws Exception {
+        assertThat(search(MODEL.resolveSibling(model), "ALL_GUARDS", "-O0"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "seating.pml, WITHOUT_LAST_ENTRY",
+        "seating.pml, WITHOUT_TICKETS",
+        "seating.pml, REACH_NEWCOMER",
+        "leaving-witness.pml, WITHOUT_HANDOVER"
+    })
+    void aChangeOfMembersNeedsEachGuard(String model, String definition) throws Exception {
+        assertThat(search(MODEL.resolveSibling(model), definition, "-O0")).contains("assertion violated");
+    }
+
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {
         return search(MODEL, definitions, optimisation);
     }

@@ -34,6 +34,15 @@ class SimulationTest {
     }
 
     @Test
+    void seedsInWhichMembersAreAddedAndRemovedKeepEveryPromise() {
+        assertThat(LongStream.range(0, 30)
+                        .parallel()
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_SEATS + 5 * nth)))
+                .filteredOn(Simulation.Summary::waits)
+                .hasSizeLessThan(2);
+    }
+
+    @Test
     void seedsThatDestroyTheMetadataLoseOnlyWhatAnOperatorAccepts() {
         assertThat(LongStream.range(0, 70)
                         .parallel()

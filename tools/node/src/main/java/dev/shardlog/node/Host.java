@@ -11,6 +11,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.DiskWitness;
 import dev.shardlog.cluster.client.DebtWitness;
+import dev.shardlog.cluster.client.KnownMembers;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenEnds;
@@ -95,11 +96,15 @@ public final class Host {
 
     public MetadataClient metadata() {
         if (metadata == null) {
-            metadata = sibling == null
-                    ? new MetadataClient(
-                            loop, network, List.copyOf(node.config().metadata().values()))
-                    : new MetadataClient(loop, network, sibling);
-            if (sibling == null) {
+            if (sibling != null) {
+                metadata = new MetadataClient(loop, network, sibling);
+            } else {
+                KnownMembers known = new KnownMembers(loop, node.data().top());
+                metadata = new MetadataClient(
+                        loop,
+                        network,
+                        known.besides(List.copyOf(node.config().metadata().values())));
+                known.follow(metadata);
                 String name = node.config().name();
                 metadata.onChange(() -> node.credentials()
                         .zone()

@@ -156,18 +156,21 @@ final class StateFeed {
                 this::follow);
     }
 
-    /** With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. */
+    /**
+     * With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. And those that
+     * it knows may all have been replaced while it was away.
+     */
     private void learnMembers() {
-        if (!state().isCreated()) {
-            loop.detach(new MemberQueries(network, timings, members).listed().thenAccept(named -> {
-                if (!state().isCreated()) {
-                    members = Stream.concat(configured.stream(), named.stream())
-                            .distinct()
-                            .toList();
-                    seeker.setMembers(members);
-                }
-            }));
-        }
+        long version = state().version();
+        loop.detach(new MemberQueries(network, timings, members).listed().thenAccept(named -> {
+            boolean isStranded = named.stream().anyMatch(other -> !members.contains(other)) && !reachable;
+            if (state().version() == version && (version == 0 || isStranded)) {
+                members = Stream.concat(addressesIn(state()).stream(), named.stream())
+                        .distinct()
+                        .toList();
+                seeker.setMembers(members);
+            }
+        }));
     }
 
     private @Nullable Address trustedRelay() {

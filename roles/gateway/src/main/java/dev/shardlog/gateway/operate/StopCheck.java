@@ -86,7 +86,12 @@ final class StopCheck {
     }
 
     private void checkMembers() {
-        List<String> members = state.settings().expected(Role.METADATA);
+        List<String> members = Stream.concat(
+                        state.settings().expected(Role.METADATA).stream(),
+                        state.members(Role.METADATA).stream().map(Member::name))
+                .distinct()
+                .filter(name -> condition(name).figures().getOrDefault(Condition.SPARE, 0L) == 0)
+                .toList();
         need(members.size() / 2 + 1, "the metadata store", members, this::remains);
     }
 

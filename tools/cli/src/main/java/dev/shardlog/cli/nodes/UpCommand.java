@@ -64,6 +64,7 @@ public final class UpCommand extends CliCommand {
                 new Setting("backend", "BACKEND", "Where the log starts: brokers or objects"),
                 new Setting("retention", "PERIOD", "How long the log is kept at least, such as 5s"),
                 new Setting("object_latency", "PROFILE", "What the object store imposes: local or s3"),
+                new Setting("timing_scale", "N", "Makes every timeout this many times longer, for a busy machine"),
                 new Setting("allow_faults", "BOOLEAN", "Let 'bench' inject faults"),
                 new Setting("reserve_memory", "BOOLEAN", "Take the heaps at the start, for steadier latency"),
                 new Setting("tls", "BOOLEAN", "Use TLS on every port, as on real machines"));

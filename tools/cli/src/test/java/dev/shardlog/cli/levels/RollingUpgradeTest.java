@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("slow")
 @Tag("longest")
-@Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 25, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
     /** One of each role that keeps files, which the previous release must read again. */
     private static final List<String> GOING_BACK =
@@ -59,7 +59,7 @@ class RollingUpgradeTest {
                 : Launcher.ofThisBuild(Levels.OWN, home.resolve("previous"));
         Levels levels = Levels.of("next", Levels.OWN.highest() + (pinned.isPresent() ? 0 : 1));
         Launcher next = Launcher.ofThisBuild(levels, home.resolve("next"));
-        previous.succeeds("up --shards 4 --object-logs 2 --port " + Ports.block(), dir());
+        previous.succeeds("up --shards 4 --object-logs 2 --timing-scale 3 --port " + Ports.block(), dir());
         LocalCluster cluster = LocalCluster.open(dir(), LocalCluster.Lifetime.UNTIL_DOWN);
         ClusterFile nodes = cluster.manifest();
         String some = String.join(" ", GOING_BACK);

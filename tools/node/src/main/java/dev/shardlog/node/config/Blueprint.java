@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A cluster that does not exist yet: its id, its secrets and every node's configuration. {@link #create} makes it.
@@ -139,6 +140,16 @@ public final class Blueprint {
         }
         PrivateFiles.replace(home.resolve(SECRETS_FILE), YamlFiles.commented(secrets));
         PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
+    }
+
+    /** Gives a node's configuration these metadata members. */
+    public static void relist(Path dir, String node, Map<String, Address> members) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile(dir, node));
+        if (!config.metadata().equals(members)) {
+            ObjectNode tree = YamlFiles.YAML.valueToTree(config);
+            tree.set("metadata", YamlFiles.YAML.valueToTree(members));
+            PrivateFiles.replace(configFile(dir, node), YamlFiles.commented(YamlFiles.convert(tree, NodeConfig.class)));
+        }
     }
 
     /** Numbers each role's nodes, and each host's ports: those of APIs, so that the first is a writer's, then binary ones, then those for probes alone. */

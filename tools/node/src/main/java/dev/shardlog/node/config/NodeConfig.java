@@ -136,7 +136,6 @@ public record NodeConfig(
         check(tls != null || isLoopback(listensOn), "tls", "is needed to listen on " + listensOn + ", beyond loopback");
         check(isPort(port), "port", "must be from 1 to 65535");
         check(!metadata.isEmpty(), "metadata", "lists no member");
-        check(role != Role.METADATA || metadata.containsKey(name), "metadata", "must list this member, " + name);
         String needed = "is needed by the role " + role.label();
         check(!servesHttp(role) || httpPort != null, "http_port", needed);
         check(httpPort == null || isPort(httpPort), "http_port", "must be from 1 to 65535");

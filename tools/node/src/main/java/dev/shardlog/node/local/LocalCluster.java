@@ -240,6 +240,9 @@ public final class LocalCluster {
         }
         start(added.name());
         awaitMember(added.name());
+        if (role == Role.METADATA) {
+            MemberLists.update(dir, manifest());
+        }
         return added.name();
     }
 
@@ -276,6 +279,9 @@ public final class LocalCluster {
                     .collect(Collectors.partitioningBy(entry -> entry.name().equals(node)));
             end(requireNonNull(leaves.get(true)), TERM_WAIT);
             manifest.listing(requireNonNull(leaves.get(false))).write(dir);
+            if (requireNonNull(leaves.get(true)).stream().anyMatch(entry -> entry.role() == Role.METADATA)) {
+                MemberLists.update(dir, manifest());
+            }
         }
     }
 

@@ -9,7 +9,6 @@ import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Worker;
 import java.util.List;
-import java.util.Objects;
 
 /** A metadata member, which also joins the cluster like any other node. */
 final class MetadataRole {
@@ -22,9 +21,10 @@ final class MetadataRole {
                     host.loop(),
                     host.network(),
                     node.disk(),
-                    Objects.requireNonNull(config.metadata().get(config.name())),
+                    config.metadata().getOrDefault(config.name(), config.address()),
                     List.copyOf(config.metadata().values()),
                     MetadataTuning.DEFAULT);
+            started.findMembersIn(host.metadata()::state);
             started.hear(host.metadata().testimony());
             FolderStamp stamp = node.data().stamp();
             Worker worker = host.loop().worker("stamp");
