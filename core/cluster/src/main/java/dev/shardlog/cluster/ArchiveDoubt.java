@@ -62,16 +62,20 @@ public final class ArchiveDoubt {
     static void noteLoss(Draft draft) {
         if (since(draft.before) > 0) {
             List<String> readers = readers(draft.before);
-            if (draft.members().values().stream()
-                    .filter(node -> readers.contains(node.name()))
-                    .allMatch(node -> node.liveness() == Liveness.LOST)) {
+            if (readers.stream().map(draft.members()::get).allMatch(node -> node != null && node.liveness() == Liveness.LOST)) {
                 lift(draft);
             }
         }
     }
 
-    /** The first bucket's services that are not lost, or such indexers if there is none. */
+    /**
+     * The first bucket's services that are not lost, or such indexers if there is none. A state that none has joined may be a new
+     * cluster's, or the files that an old one began with, so it waits for the services that it expects.
+     */
     private static List<String> readers(ClusterState state) {
+        if (state.members().values().stream().noneMatch(ArchiveState::isKeptBy)) {
+            return state.settings().expected(Role.OBJECT_LOG);
+        }
         List<Member> users = state.members().values().stream()
                 .filter(node -> ArchiveState.isKeptBy(node) && !state.isLeaving(node.name()))
                 .filter(node -> node.liveness() != Liveness.LOST)

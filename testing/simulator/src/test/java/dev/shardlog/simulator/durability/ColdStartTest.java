@@ -164,9 +164,8 @@ final class ColdStartTest {
         assertBackupIsStoppedByABucketThatIsLate(5);
     }
 
-    /** Nothing in it differs from a new cluster, whose writers do not wait for nodes that have never run. */
+    /** Nothing in it differs from a new cluster. */
     @Test
-    @KnownBug(id = "loss-25", failsWith = "a write is taken")
     void aBackupFromBeforeAnyNodeHadJoinedTakesNoWrite() {
         copyDisks();
         cluster.awaitGreen();
