@@ -21,6 +21,10 @@
       <artifactId>shardlog-bucket</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-testkit</artifactId>
       <scope>test</scope>

@@ -17,6 +17,7 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -98,6 +99,7 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
         private final SegmentId segment;
         private final Loglet.Appender appender;
         private final int blockBytes;
+        private final SplittableRandom noise = new SplittableRandom(0);
         private int appended;
         int confirmed;
 
@@ -112,7 +114,9 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
 
         private void append() {
             appendedNs[appended] = world.nowNs();
-            appender.append(Block.frame(segment, appended++, 1, new byte[blockBytes]));
+            byte[] incompressible = new byte[blockBytes];
+            noise.nextBytes(incompressible);
+            appender.append(Block.frame(segment, appended++, 1, incompressible));
             if (appended < BLOCKS) {
                 world.after(Duration.ofMillis(GAP_MS), this::append);
             }

@@ -62,7 +62,9 @@ public final class ArchiveDoubt {
     static void noteLoss(Draft draft) {
         if (since(draft.before) > 0) {
             List<String> readers = readers(draft.before);
-            if (readers.stream().map(draft.members()::get).allMatch(node -> node != null && node.liveness() == Liveness.LOST)) {
+            if (readers.stream()
+                    .map(draft.members()::get)
+                    .allMatch(node -> node != null && node.liveness() == Liveness.LOST)) {
                 lift(draft);
             }
         }

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * | crc  | size | version | shard | epoch | number | offset | span | payload
  * </pre>
  *
- * The CRC-32C covers all that follows it, and {@code size} is that of the whole block.
+ * The CRC-32C covers all that follows it, and {@code size} is that of the whole block. Version 2 marks a <em>bundle</em>,
+ * in which a backend stores several blocks. No loglet takes or gives one.
  */
 public final class Block {
     public static final int HEADER_BYTES = 33;
     public static final int MAX_BYTES = 32 << 20;
 
     private static final byte VERSION = 1;
+    private static final byte BUNDLE = 2;
     static final int SIZE_AT = 4;
     private static final int VERSION_AT = 8;
     private static final int SHARD_AT = 9;
@@ -52,9 +54,17 @@ public final class Block {
 
     /** Makes a block in place, from an array whose payload starts at {@link #HEADER_BYTES}. */
     public static Block frame(SegmentId segment, long offset, int span, byte[] array) {
+        return frame(VERSION, segment, offset, span, array);
+    }
+
+    public static Block frameBundle(SegmentId segment, long offset, int span, byte[] array) {
+        return frame(BUNDLE, segment, offset, span, array);
+    }
+
+    private static Block frame(byte version, SegmentId segment, long offset, int span, byte[] array) {
         require(span > 0 && offset >= 0 && array.length <= MAX_BYTES, "a block covers offsets and fits the limit");
         Bytes.putInt(array, SIZE_AT, array.length);
-        array[VERSION_AT] = VERSION;
+        array[VERSION_AT] = version;
         Bytes.putInt(array, SHARD_AT, segment.shard());
         Bytes.putInt(array, EPOCH_AT, segment.epoch());
         Bytes.putInt(array, NUMBER_AT, segment.number());
@@ -77,7 +87,7 @@ public final class Block {
         int size = Bytes.getInt(array, at + SIZE_AT);
         boolean whole = size >= HEADER_BYTES
                 && size <= limit - at
-                && array[at + VERSION_AT] == VERSION
+                && (array[at + VERSION_AT] == VERSION || array[at + VERSION_AT] == BUNDLE)
                 && Bytes.isIntact(array, at, size);
         return whole ? new Block(array, at) : null;
     }
@@ -131,6 +141,10 @@ public final class Block {
     /** The same payload, addressed to another place. */
     public Block movedTo(SegmentId segment, long offset) {
         return frame(segment, offset, span(), Arrays.copyOfRange(array, at, at + size()));
+    }
+
+    public boolean isBundle() {
+        return array[at + VERSION_AT] == BUNDLE;
     }
 
     public SegmentId segment() {

@@ -7,6 +7,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.StoredBlocks;
@@ -113,7 +114,8 @@ public final class Copies {
                 .map(Map.Entry::getValue)
                 .flatMap(bytes -> IntStream.range(0, bytes.length)
                         .boxed()
-                        .flatMap(at -> Stream.ofNullable(Block.parse(bytes, at, bytes.length))));
+                        .flatMap(at -> Stream.ofNullable(Block.parse(bytes, at, bytes.length))))
+                .flatMap(stored -> Bundle.open(stored).stream());
     }
 
     private static long endedLength(Segment segment) {

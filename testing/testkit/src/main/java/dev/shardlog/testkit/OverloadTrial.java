@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class OverloadTrial {
     public OverloadTrial(World world, FakeRegistry registry, LogletConformance.Servers servers) {
         this.world = world;
         this.registry = registry;
+        new SplittableRandom(0).nextBytes(payload); // So that no backend can compress it.
         for (int number = 0; number < WRITERS; number++) {
             SimNode node = world.start("loader-" + number);
             Writer writer = new Writer(servers.connect(node, registry.view(node)), number * SHARDS_PER_WRITER);

@@ -2,6 +2,7 @@ package dev.shardlog.objectlog.batch;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,8 +14,40 @@ import java.util.Map;
  * runs of a segment, in whatever objects, are equal or disjoint.
  */
 public final class UploadBatch {
-    /** One segment's blocks. */
-    public record Part(UploadingSegment segment, List<Block> blocks) {
+    /** One segment's blocks. They are bundled as they come, and the last of them before the part is first sent. */
+    public static final class Part {
+        private final UploadingSegment segment;
+        private final List<Block> blocks = new ArrayList<>();
+        private final List<Block> loose = new ArrayList<>();
+        private int looseBytes;
+
+        private Part(UploadingSegment segment) {
+            this.segment = segment;
+        }
+
+        private void add(Block block) {
+            loose.add(block);
+            looseBytes += block.size();
+            if (looseBytes >= Bundle.FULL_BYTES) {
+                bundle();
+            }
+        }
+
+        private void bundle() {
+            blocks.addAll(Bundle.of(loose));
+            loose.clear();
+            looseBytes = 0;
+        }
+
+        public UploadingSegment segment() {
+            return segment;
+        }
+
+        /** As they are stored. */
+        public List<Block> blocks() {
+            return blocks;
+        }
+
         public long offset() {
             return blocks.getFirst().offset();
         }
@@ -24,11 +57,7 @@ public final class UploadBatch {
         }
 
         int bytes() {
-            int bytes = 0;
-            for (Block block : blocks) {
-                bytes += block.size();
-            }
-            return bytes;
+            return Block.sizeOf(blocks);
         }
 
         /** Notes that the part leaves in an object, and describes it for that object's table. */
@@ -55,14 +84,13 @@ public final class UploadBatch {
     }
 
     public void add(UploadingSegment segment, Block block) {
-        parts.computeIfAbsent(segment.id(), id -> new Part(segment, new ArrayList<>()))
-                .blocks()
-                .add(block);
+        parts.computeIfAbsent(segment.id(), id -> new Part(segment)).add(block);
         bytes += block.size();
     }
 
-    /** The parts that can still be confirmed. */
+    /** The parts that can still be confirmed. No block may be added after this call. */
     public List<Part> wanted() {
+        parts.values().forEach(Part::bundle);
         return parts.values().stream().filter(part -> !part.segment().sealed()).toList();
     }
 
@@ -70,6 +98,12 @@ public final class UploadBatch {
         return parts.values().stream().anyMatch(part -> !part.segment().sealed());
     }
 
+    /** What its {@link #wanted} parts take in an object. */
+    public int storedBytes() {
+        return wanted().stream().mapToInt(Part::bytes).sum();
+    }
+
+    /** Before compression. */
     public int bytes() {
         return bytes;
     }

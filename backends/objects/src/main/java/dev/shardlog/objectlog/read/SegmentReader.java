@@ -5,6 +5,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.BucketScans;
 import dev.shardlog.objectlog.catalog.PackFinder;
+import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public final class SegmentReader {
     private static final int MAX_READ_BYTES = 4 << 20;
     static final int MIN_CHARGE_BYTES = 64 << 10;
+    private static final double LEAST_STORED_PER_BYTE = 0.25;
 
     private final ServiceContext context;
     private final BucketScans surveys;
@@ -30,6 +32,11 @@ public final class SegmentReader {
 
     private final Allowance bulk;
     private final Allowance urgent;
+
+    /** Of the latest reads. A read fetches so much less than it may return. */
+    private double storedPerByte = 1;
+
+    private record Selected(byte[] joined, double storedPerByte) {}
 
     /** Memory for one kind of read. As it fills, reads get smaller before any is refused. */
     private static final class Allowance {
@@ -88,11 +95,10 @@ public final class SegmentReader {
         refuseIfDead(asked.segment());
         Allowance memory = allowanceOf(asked);
         ReadUploads read = asked.withMaxBytes(memory.grant(asked.maxBytes()));
-        BlockSearch search = search(read);
+        BlockSearch search = search(read.withMaxBytes((int) Math.ceil(read.maxBytes() * storedPerByte)));
         return search.run()
-                .thenCompose(blocks -> context.copy(
-                        blocks.stream().mapToLong(Block::size).sum(), () -> Block.join(select(read, blocks))))
-                .handle((joined, error) -> {
+                .thenCompose(blocks -> context.copy(costOf(read, blocks), () -> select(read, blocks)))
+                .handle((selected, error) -> {
                     memory.takeBack(read.maxBytes());
                     search.release();
                     refuseIfDead(read.segment());
@@ -102,7 +108,8 @@ public final class SegmentReader {
                         }
                         throw Failure.of(error);
                     }
-                    return new ServiceMessages.Blocks(joined);
+                    storedPerByte += (Math.max(selected.storedPerByte(), LEAST_STORED_PER_BYTE) - storedPerByte) / 8;
+                    return new ServiceMessages.Blocks(selected.joined());
                 });
     }
 
@@ -129,15 +136,35 @@ public final class SegmentReader {
         return search.run().whenComplete((blocks, error) -> search.release());
     }
 
-    private static List<Block> select(ReadUploads read, List<Block> blocks) {
+    /** The most bytes that {@link #select} copies or inflates, about. */
+    private static long costOf(ReadUploads read, List<Block> stored) {
+        long bytes = stored.stream().mapToLong(Block::size).sum();
+        return stored.stream().anyMatch(Block::isBundle)
+                ? Math.max(bytes, Math.min(read.maxBytes(), 16 * bytes))
+                : bytes;
+    }
+
+    private static Selected select(ReadUploads read, List<Block> stored) {
         List<Block> selected = new ArrayList<>();
         long bytes = 0;
-        for (Block block : blocks) {
-            if (block.nextOffset() > read.offset() && block.offset() < read.limit() && bytes < read.maxBytes()) {
-                selected.add(block);
-                bytes += block.size();
+        double storedBytes = 0;
+        for (Block each : stored) {
+            if (isWanted(read, each, bytes)) {
+                List<Block> blocks = Bundle.open(each);
+                double share = (double) each.size() / Block.sizeOf(blocks);
+                for (Block block : blocks) {
+                    if (isWanted(read, block, bytes)) {
+                        selected.add(block);
+                        bytes += block.size();
+                        storedBytes += share * block.size();
+                    }
+                }
             }
         }
-        return selected;
+        return new Selected(Block.join(selected), bytes == 0 ? 1 : storedBytes / (double) bytes);
+    }
+
+    private static boolean isWanted(ReadUploads read, Block block, long bytesBefore) {
+        return block.nextOffset() > read.offset() && block.offset() < read.limit() && bytesBefore < read.maxBytes();
     }
 }

@@ -7,6 +7,7 @@ import dev.shardlog.objectlog.batch.UploadingSegment;
 import dev.shardlog.objectlog.catalog.Fences;
 import dev.shardlog.objectlog.catalog.ObjectIndex;
 import dev.shardlog.objectlog.catalog.Watermark;
+import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.format.Table;
@@ -100,6 +101,7 @@ final class Uploader {
         this.fillerAtNs = nextFlushNs;
         this.hedging = new Hedging(tuning, nextFlushNs);
         this.window = new UploadWindow(tuning.shareBytes());
+        Bundle.prepare();
     }
 
     /** What its queue can still take. Less than nothing if it is overfull. */
@@ -242,7 +244,7 @@ final class Uploader {
                 bytes += batch.bytes();
             }
         }
-        hedging.sentNew(bytes, loop.nowNs());
+        hedging.sentNew(cargo.stream().mapToLong(UploadBatch::storedBytes).sum(), loop.nowNs());
         boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
         for (UploadBatch batch : eligible) {
             if (bytes + batch.bytes() <= mostBytes
