@@ -15,6 +15,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.client.ServiceHealth;
 import dev.shardlog.objectlog.client.ServiceLink;
+import dev.shardlog.objectlog.client.Uploaders;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceMessages;
@@ -50,7 +51,9 @@ public final class ObjectBackend implements Backend {
 
     private static final int SERVICES_TRIED = 3;
     private static final Duration FITNESS_PATIENCE = Duration.ofSeconds(1);
-    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
+    /** For how long the standbys upload too, once a service has had more than it can take. */
+    private static final Duration SPREAD_FOR = Duration.ofHours(1);
 
     private final Loop loop;
     private final Network network;
@@ -62,6 +65,8 @@ public final class ObjectBackend implements Backend {
     /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
     private final LinkedHashMap<SegmentId, Long> sealed = new LinkedHashMap<>();
 
+    private long overloadedNs;
+
     /** For a node that is in no zone. */
     public ObjectBackend(Loop loop, Network network, Registry registry) {
         this(loop, network, registry, "");
@@ -72,6 +77,7 @@ public final class ObjectBackend implements Backend {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
+        this.overloadedNs = loop.nowNs() - SPREAD_FOR.toNanos();
         this.health = new ServiceHealth(loop, network, registry, silent -> {
             ServiceLink link = links.get(silent);
             if (link != null) {
@@ -81,14 +87,22 @@ public final class ObjectBackend implements Backend {
         loop.every(loop.timings().serviceProbe(), this::tick);
     }
 
-    /** Shards are dealt round the services. Only those of a service that cannot take them are dealt again, to all zones. */
+    /** Only the shards of a service that cannot take them are dealt again: to a standby, or else to all zones. */
     @Override
     public Optional<Placement> place(int shard) {
         List<Registry.Server> all = registry.servers();
         if (all.isEmpty()) {
             return Optional.empty();
         }
-        Registry.Server chosen = firstChoice(shard, all);
+        Uploaders few = Uploaders.of(registry, zone);
+        Uploaders uploaders = loop.hasElapsed(overloadedNs, SPREAD_FOR) ? few : few.withNoneStandingBy();
+        Registry.Server chosen = uploaders.firstChoice(shard);
+        if (!qualifies(chosen, ServiceLink::isWell)) {
+            chosen = uploaders.standbys(shard).stream()
+                    .filter(standby -> qualifies(standby, ServiceLink::isWell))
+                    .findFirst()
+                    .orElse(chosen);
+        }
         if (!qualifies(chosen, ServiceLink::isWell)) {
             // The few that are well could not carry all shards, so then those on probation take theirs too. When every
             // service is stalled the store is at fault, and moving would not help.
@@ -118,20 +132,6 @@ public final class ObjectBackend implements Backend {
                         ? usual
                         : new Placement(
                                 List.of(others.get(shard % others.size()).holder())));
-    }
-
-    /** A service in this node's zone, where that has enough of them, since bytes between zones cost money. */
-    private Registry.Server firstChoice(int shard, List<Registry.Server> all) {
-        List<Registry.Server> near = all.stream()
-                .filter(server -> server.zone().equals(zone) && !server.isRetiring())
-                .toList();
-        if (near.isEmpty()
-                || all.stream().allMatch(server -> server.zone().equals(zone))
-                || !registry.isSelfSufficient(zone)) {
-            return all.get(shard % all.size());
-        }
-        // A zone's writers may own every third shard, which a remainder would give to one service of three.
-        return near.get((int) (shard * GOLDEN_RATIO % 1 * near.size()));
     }
 
     @Override
@@ -264,6 +264,7 @@ public final class ObjectBackend implements Backend {
                 health.forget(holder);
             } else {
                 link.tick();
+                overloadedNs = link.isOverloaded() ? loop.nowNs() : overloadedNs;
             }
         });
         while (!sealed.isEmpty() && loop.hasElapsed(sealed.firstEntry().getValue(), Loglet.SEAL_TIMEOUT)) {

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What appends and reads cost in requests, bytes and simulated time. */
@@ -58,6 +59,17 @@ class CostTest {
         appenders.getFirst().appendBlocks(1);
         assertThat(scene.millisFor(() -> scene.until("a put", () -> scene.bucket.count(Verb.PUT) > before)))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 33", "100000, 50"})
+    void aLightLoadMakesFewerPuts(int payloadBytes, int putsPerSecond) {
+        Scene scene = new Scene(1, ObjectTuning.DEFAULT);
+        scene.world.wires().skipEncoding();
+        scene.bucket.setSpeed(Speed.S3);
+        List<TestAppender> appenders = open(scene, 1);
+        assertThat(scene.requestsFor(Verb.PUT, () -> stream(scene, appenders, 5000, payloadBytes)) / 5)
+                .isBetween(putsPerSecond - 2L, putsPerSecond + 2L);
     }
 
     @Test

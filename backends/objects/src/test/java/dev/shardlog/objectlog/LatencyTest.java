@@ -12,9 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The latency and request targets, in simulated time. {@code -Dtrials=40} gives steadier figures. */
 class LatencyTest {
     @ParameterizedTest
-    @CsvSource({"2, 60, 60", "9, 240, 120"})
+    @CsvSource({"2, 60, 35", "9, 240, 70"})
     void aThriftyLogMakesFewerRequestsAndKeepsItsOwnTarget(int services, int megabytesPerSecond, int maxPutsPerSecond) {
-        LatencyTrial trial = LatencyTrial.run(0, services, megabytesPerSecond, ObjectTuning.DEFAULT, true);
+        LatencyTrial trial = LatencyTrial.run(0, services, megabytesPerSecond, ObjectTuning.DEFAULT, 1, true);
         double p99 = LatencyTrial.quantile(trial.waitsMs(), 0.99);
         System.out.printf(
                 ">> %d thrifty services: %.0f PUT/s, p50 %.0f ms, p99 %.0f ms%n",
@@ -24,10 +24,11 @@ class LatencyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 60, 125", "9, 240, 460"})
-    void meetsTheTargetsWithinTheRequestBudget(int services, int megabytesPerSecond, int maxPutsPerSecond) {
+    @CsvSource({"2, 60, 1, 105", "9, 240, 1, 230", "9, 240, 0.45, 155"})
+    void meetsTheTargetsWithinTheRequestBudget(
+            int services, int megabytesPerSecond, double noise, int maxPutsPerSecond) {
         List<LatencyTrial> trials = LongStream.range(0, Integer.getInteger("trials", 3))
-                .mapToObj(seed -> LatencyTrial.run(seed, services, megabytesPerSecond, ObjectTuning.DEFAULT))
+                .mapToObj(seed -> LatencyTrial.run(seed, services, megabytesPerSecond, ObjectTuning.DEFAULT, noise))
                 .toList();
         double[] worst = trials.stream()
                 .mapToDouble(LatencyTrial::worstShardP99Ms)

@@ -36,11 +36,13 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
     private static final int GAP_MS = 5;
     private static final int BLOCKS = SECONDS * 1000 / GAP_MS;
 
-    static LatencyTrial run(long seed, int count, int megabytesPerSecond, ObjectTuning tuning) {
-        return run(seed, count, megabytesPerSecond, tuning, false);
+    static LatencyTrial run(long seed, int count, int megabytesPerSecond, ObjectTuning tuning, double noise) {
+        return run(seed, count, megabytesPerSecond, tuning, noise, false);
     }
 
-    static LatencyTrial run(long seed, int count, int megabytesPerSecond, ObjectTuning tuning, boolean thrifty) {
+    /** @param noise the share of each block that does not compress */
+    static LatencyTrial run(
+            long seed, int count, int megabytesPerSecond, ObjectTuning tuning, double noise, boolean thrifty) {
         World world = new World(seed);
         world.wires().skipEncoding();
         FakeRegistry registry = new FakeRegistry(world);
@@ -58,7 +60,8 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
 
         int blockBytes = megabytesPerSecond * 1000 * GAP_MS / SHARDS / SCALE;
         List<Shard> shards = IntStream.range(0, SHARDS)
-                .mapToObj(shard -> new Shard(world, writers.get(shard % WRITERS), shard, blockBytes))
+                .mapToObj(shard ->
+                        new Shard(world, writers.get(shard % WRITERS), shard, blockBytes, (int) (noise * blockBytes)))
                 .toList();
         long before = requests(services.bucket);
         world.runFor(Duration.ofSeconds(SECONDS));
@@ -99,11 +102,13 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
         private final SegmentId segment;
         private final Loglet.Appender appender;
         private final int blockBytes;
+        private final int noiseBytes;
         private final SplittableRandom noise = new SplittableRandom(0);
         private int appended;
         int confirmed;
 
-        Shard(World world, Backend backend, int shard, int blockBytes) {
+        Shard(World world, Backend backend, int shard, int blockBytes, int noiseBytes) {
+            this.noiseBytes = noiseBytes;
             this.world = world;
             this.segment = new SegmentId(shard, 1, 0);
             this.appender =
@@ -114,9 +119,9 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
 
         private void append() {
             appendedNs[appended] = world.nowNs();
-            byte[] incompressible = new byte[blockBytes];
+            byte[] incompressible = new byte[noiseBytes];
             noise.nextBytes(incompressible);
-            appender.append(Block.frame(segment, appended++, 1, incompressible));
+            appender.append(Block.frame(segment, appended++, 1, Arrays.copyOf(incompressible, blockBytes)));
             if (appended < BLOCKS) {
                 world.after(Duration.ofMillis(GAP_MS), this::append);
             }

@@ -3,6 +3,7 @@ package dev.shardlog.objectlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.objectlog.client.Uploaders;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.Cpu;
@@ -17,6 +18,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
     private final Scene scene = new Scene(3, ObjectTuning.DEFAULT);
@@ -38,7 +41,7 @@ class PlacementTest {
     }
 
     @Test
-    void aWriterKeepsToItsZoneAndLeavesItOnlyWhileAServiceThereIsDown() {
+    void aWriterKeepsToOneServiceOfItsZoneAndLeavesTheZoneOnlyWhileAllThereAreDown() {
         Scene zoned = new Scene(9, ObjectTuning.DEFAULT);
         IntStream.range(0, 9)
                 .forEach(service -> zoned.services.restartIn(Services.name(service), "zone-" + service % 3));
@@ -52,14 +55,46 @@ class PlacementTest {
                     .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         };
         Map<String, Long> atFirst = everyThirdShard.get();
-        assertThat(atFirst).containsOnlyKeys("log-1", "log-4", "log-7");
-        assertThat(atFirst.values()).allMatch(shards -> shards >= 26 && shards <= 31);
+        assertThat(atFirst).containsOnlyKeys("log-1");
 
-        atFirst.keySet().stream().sorted().forEach(zoned.services::kill);
+        zoned.services.kill("log-1");
+        assertThat(everyThirdShard.get()).containsOnlyKeys("log-4");
+
+        List.of("log-4", "log-7").forEach(zoned.services::kill);
         assertThat(everyThirdShard.get()).containsOnlyKeys("log-0", "log-2", "log-3", "log-5", "log-6", "log-8");
 
-        atFirst.keySet().stream().sorted().forEach(name -> zoned.services.restartIn(name, "zone-1"));
+        List.of("log-1", "log-4", "log-7").forEach(name -> zoned.services.restartIn(name, "zone-1"));
         assertThat(everyThirdShard.get()).isEqualTo(atFirst);
+    }
+
+    @Test
+    void severalUploadersOfAZoneShareEveryThirdShardEvenly() {
+        scene.pass(10);
+        Uploaders three = new Uploaders(scene.registry.view(scene.otherNode).servers(), 3, true);
+        assertThat(IntStream.iterate(1, shard -> shard < 256, shard -> shard + 3)
+                        .mapToObj(three::firstChoice)
+                        .collect(Collectors.groupingBy(server -> server, Collectors.counting()))
+                        .values())
+                .hasSize(3)
+                .allMatch(shards -> shards >= 26 && shards <= 31);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 6", "true, 3"})
+    void standbysUploadTooAfterAnOverloadButNotAfterAnOutage(boolean isOutage, int uploaders) {
+        Scene six = new Scene(6, Tunings.SMALL);
+        Supplier<Long> inUse =
+                () -> IntStream.range(0, 60).mapToObj(six::placed).distinct().count();
+        TestAppender appender = six.open(0);
+        assertThat(inUse.get()).isEqualTo(3);
+        six.bucket.setSpeed(SimBucket.Speed.S3);
+        SimBucket.Rule outage = six.bucket.refuse(call -> isOutage);
+        IntStream.range(0, isOutage ? 60 : 1000).forEach(block -> appender.append(1, 4000));
+        six.pass(5000);
+        outage.lift();
+        six.until("confirmation", appender::allDurable);
+        six.pass(30_000);
+        assertThat(inUse.get()).isEqualTo(uploaders);
     }
 
     @Test

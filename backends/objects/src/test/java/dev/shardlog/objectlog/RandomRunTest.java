@@ -13,6 +13,7 @@ import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Appends, cuts, takeovers, reads and trims under random faults, late listings and damage. {@code -Dseeds=N} runs more. */
 @Tag("slow")
@@ -40,6 +42,14 @@ class RandomRunTest {
     @MethodSource("seeds")
     void whatIsConfirmedIsKeptUntilItIsTrimmedAndThenFreed(long seed) {
         new Run(seed).run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12})
+    void alsoWhenTheBlocksCompress(long seed) {
+        Run run = new Run(seed);
+        run.compresses = true;
+        run.run();
     }
 
     @Test
@@ -60,6 +70,7 @@ class RandomRunTest {
         private final Spoiler spoiler;
         private final int spoilEvery;
         private int segments;
+        private boolean compresses;
 
         Run(long seed) {
             scene = new Scene(seed, SERVICES, Tunings.SMALL);
@@ -158,6 +169,10 @@ class RandomRunTest {
             } else if (dice < 17 && !ended.isEmpty()) {
                 Ended old = ended.get(random.nextInt(ended.size()));
                 read(old.appender(), old.length());
+            } else if (compresses) {
+                byte[] payload = new byte[random.nextInt(1 << random.nextInt(14))];
+                Arrays.fill(payload, (byte) random.nextInt());
+                appender.append(1 + random.nextInt(3), payload);
             } else {
                 appender.append(1 + random.nextInt(3), random.nextInt(1 << random.nextInt(12)));
             }

@@ -7,8 +7,9 @@ import java.time.Duration;
 final class Tunings {
     /** Small enough that directories, packs and sweeps all happen within seconds. */
     static final ObjectTuning SMALL = new ObjectTuning(
-            440,
+            147,
             Duration.ofMillis(17),
+            512,
             Duration.ofMillis(200),
             50_000,
             Duration.ofMillis(40),
@@ -21,11 +22,12 @@ final class Tunings {
 
     private Tunings() {}
 
-    /** The load up to which batches ride twice shrinks in proportion. */
+    /** The size of a large object, and the load up to which batches ride twice, shrink in proportion. */
     static ObjectTuning withObjectBytes(ObjectTuning tuning, int bytes) {
         return new ObjectTuning(
                 tuning.putsPerSecond(),
                 tuning.minFlushGap(),
+                (int) ((long) tuning.hurryBytes() * bytes / tuning.objectBytes()),
                 tuning.brownout(),
                 tuning.rideBytesPerSecond() * bytes / tuning.objectBytes(),
                 tuning.carryAfter(),

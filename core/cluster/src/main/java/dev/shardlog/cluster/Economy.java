@@ -4,11 +4,12 @@ package dev.shardlog.cluster;
 public final class Economy {
     private static final String THRIFTY = "thrifty";
     private static final String COMPRESSION = "compression";
+    private static final String NO_COMPRESSION = "no-compression";
 
     private Economy() {}
 
     /**
-     * The setting {@code object_log=thrifty}. It saves up to three quarters of an object log's PUTs. It is off because each write
+     * The setting {@code object_log=thrifty}. It saves over half of an object log's PUTs. It is off because each write
      * then waits longer for its object. Turn it on when writers can wait 600 ms. See journal/bill.md.
      */
     public static boolean isThrifty(ClusterState state) {
@@ -16,11 +17,29 @@ public final class Economy {
     }
 
     /**
-     * The setting {@code compression}. It saves about three fifths of the bytes between zones. It is off because it runs on the
-     * writers' loops, and its effect on a full-size peak is not measured. Turn it on where those bytes are billed. See journal/bill.md.
+     * The setting {@code compression=true}. It saves about three fifths of the bytes between zones on brokers too. It is off
+     * because a writer would compress each byte once more for each broker, which is most of its loop's time at a peak. Turn it on
+     * where those bytes are billed, and writers have cores to spare. See journal/bill.md.
      */
-    public static boolean compresses(ClusterState state) {
+    public static boolean alwaysCompresses(ClusterState state) {
         return state.values().containsKey(COMPRESSION);
+    }
+
+    /** The setting {@code compression=false}. */
+    public static boolean neverCompresses(ClusterState state) {
+        return state.values().containsKey(NO_COMPRESSION);
+    }
+
+    /** Whether nodes compress the log between zones. By default they do while most shards are on objects. */
+    public static boolean compresses(ClusterState state) {
+        long onBrokers = state.shardNumbers().stream()
+                .filter(shard -> state.backend(state.shard(shard).backend()).servedBy() == Role.BROKER)
+                .count();
+        return compresses(state, 2 * onBrokers < state.shards().size());
+    }
+
+    public static boolean compresses(ClusterState state, boolean isOnObjects) {
+        return alwaysCompresses(state) || (isOnObjects && !neverCompresses(state));
     }
 
     static void setThrifty(Draft draft, boolean on) {
@@ -29,6 +48,10 @@ public final class Economy {
 
     static void setCompression(Draft draft, boolean on) {
         set(draft, COMPRESSION, on, "set the compression to " + on);
+    }
+
+    static void setNoCompression(Draft draft, boolean on) {
+        set(draft, NO_COMPRESSION, on, on ? "forbade compression" : "allowed compression");
     }
 
     private static void set(Draft draft, String key, boolean present, String note) {

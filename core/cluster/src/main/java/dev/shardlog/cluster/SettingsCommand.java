@@ -22,14 +22,15 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Boolean compression,
             @Nullable Boolean archive,
             @Nullable Long brokerRetentionMillis,
-            @Nullable Boolean doubtsHeld)
+            @Nullable Boolean doubtsHeld,
+            @Nullable Boolean noCompression)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null, null, null, null, null, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null, null, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
@@ -37,15 +38,15 @@ public sealed interface SettingsCommand extends Command {
         }
 
         public static Configure archiving(boolean on) {
-            return new Configure(null, null, null, null, null, null, null, on, null, null);
+            return new Configure(null, null, null, null, null, null, null, on, null, null, null);
         }
 
         public static Configure retainingOnBrokers(long millis) {
-            return new Configure(null, null, null, null, null, null, null, null, millis, null);
+            return new Configure(null, null, null, null, null, null, null, null, millis, null, null);
         }
 
         public static Configure holdingDoubts(boolean held) {
-            return new Configure(null, null, null, null, null, null, null, null, null, held);
+            return new Configure(null, null, null, null, null, null, null, null, null, held, null);
         }
 
         @Override
@@ -65,6 +66,9 @@ public sealed interface SettingsCommand extends Command {
             }
             if (compression != null) {
                 Economy.setCompression(draft, compression);
+            }
+            if (noCompression != null) {
+                Economy.setNoCompression(draft, noCompression);
             }
             if (archive != null) {
                 LogArchive.set(draft, archive);

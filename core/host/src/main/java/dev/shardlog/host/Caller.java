@@ -125,7 +125,8 @@ final class Caller extends Connection {
             client = response.node() ? null : clients.admit(this, response.token());
             Welcome welcome = response.node()
                     ? handshake.admitNode(challenge, response)
-                    : new Welcome(new byte[0], far && handshake.zone().compresses() && clients.grantStream(this));
+                    : new Welcome(
+                            new byte[0], far && handshake.zone().letsClientsCompress() && clients.grantStream(this));
             send(Frames.encode(Frames.HANDSHAKE, 0, welcome));
             if (welcome.compress()) {
                 compressWithin(budget);

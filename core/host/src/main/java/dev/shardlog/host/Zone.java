@@ -19,6 +19,7 @@ public final class Zone {
     private final LongAdder plainBytes = new LongAdder();
     private final LongAdder queryBytes = new LongAdder();
     private volatile boolean compressing = true;
+    private volatile boolean clientsMay = true;
 
     /** An empty name is no zone. */
     Zone(String name) {
@@ -41,9 +42,14 @@ public final class Zone {
         return tag != UNNAMED && otherTag != UNNAMED && tag != otherTag;
     }
 
-    /** Whether this process compresses what it sends from now on, and lets clients that connect later do so. */
-    public void compress(boolean on) {
-        compressing = on;
+    /** Whether this process compresses what it sends from now on, and whether clients that connect later may. */
+    public void compress(boolean own, boolean clients) {
+        compressing = own;
+        clientsMay = clients;
+    }
+
+    boolean letsClientsCompress() {
+        return clientsMay;
     }
 
     boolean compresses() {

@@ -98,11 +98,18 @@ class CompressionTest {
     @Test
     void nothingIsCompressedOnceItIsTurnedOff() {
         Credentials far = NODE.in("b");
-        far.zone().compress(false);
-        listener.zone().compress(false);
+        far.zone().compress(false, false);
+        listener.zone().compress(false, false);
         assertThat(shareSent(far, new Log(TEXT))).isEqualTo(1);
         assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT)))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void clientsMayCompressWhileNodesDoNot() {
+        listener.zone().compress(false, true);
+        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT)))
+                .isBetween(0.4, 0.6);
     }
 
     @Test

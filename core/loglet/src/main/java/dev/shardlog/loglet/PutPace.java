@@ -19,6 +19,21 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
     /** Each object is put twice, and the first answer counts. */
     private static final int PUTS_PER_OBJECT = 2;
 
+    /** At 10,000 writes a second each, they send a service about 80 MB/s. */
+    private static final int WRITERS_FOR_AN_UPLOADER = 14;
+
+    private static final int LEAST_UPLOADERS_OF_ALL = 3;
+
+    /** How many of a zone's services upload for its writers. */
+    public static int uploadersOfZone(int services, int writers) {
+        return Math.min(services, Math.max(1, Math.ceilDiv(writers, WRITERS_FOR_AN_UPLOADER)));
+    }
+
+    /** The same, where writers keep to no zone. */
+    public static int uploadersOfAll(int services, int writers) {
+        return Math.min(services, Math.max(LEAST_UPLOADERS_OF_ALL, uploadersOfZone(services, writers)));
+    }
+
     public static PutPace of(Condition service) {
         Map<String, Long> figures = service.figures();
         return new PutPace(

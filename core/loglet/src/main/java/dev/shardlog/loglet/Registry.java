@@ -60,6 +60,11 @@ public interface Registry {
         return true;
     }
 
+    /** The zone of each writer. */
+    default List<String> writersZones() {
+        return List.of();
+    }
+
     /**
      * A point from 0 up to 1. The shards are spaced evenly, and those of one writer lie together, so it may shift when
      * any shard changes owner.

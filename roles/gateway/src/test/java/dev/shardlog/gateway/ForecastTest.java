@@ -87,9 +87,9 @@ class ForecastTest {
         assertThat(forecast.before().monthlyDollars()).isEqualTo(new Bill(0, 0, 2400));
         Bill after = forecast.after().monthlyDollars();
         assertThat(after.transfer()).isZero();
-        assertThat(after.storage()).isEqualTo(230);
+        assertThat(after.storage()).isEqualTo(Math.rint(230 / 2.1));
         assertThat(after.requests()).isBetween(150 * DOLLARS_A_MONTH, 170 * DOLLARS_A_MONTH);
-        assertThat(toObjects("0-1").after().monthlyDollars().storage()).isEqualTo((2400 + 230) / 2.0);
+        assertThat(toObjects("0-1").after().monthlyDollars().storage()).isEqualTo(Math.rint((2400 + 230 / 2.1) / 2));
     }
 
     @Test
@@ -99,6 +99,7 @@ class ForecastTest {
             cluster.join("writer-2", Role.WRITER, "y");
         });
         write("writer-1", "brokers", new Traffic(80_000, BYTES, 0, 3000, 9000, 0));
+        served.api.set(Map.of("compression", "false")).join();
         double withNoServiceInOneZone =
                 toObjects("0-3").after().monthlyDollars().transfer();
         served.change(cluster -> cluster.join("object-log-2", Role.OBJECT_LOG, "y"));
@@ -110,6 +111,10 @@ class ForecastTest {
         assertThat(plain.before().monthlyDollars().transfer()).isCloseTo(5000, withinPercentage(4));
         assertThat(plain.after().monthlyDollars().transfer()).isCloseTo(2000, withinPercentage(4));
         assertThat(withNoServiceInOneZone).isCloseTo(3000, withinPercentage(4));
+        assertThat(toObjects("0-3").after().monthlyDollars().transfer()).isBetween(800.0, 1000.0);
+
+        served.api.set(Map.of("compression", "objects")).join();
+        assertThat(toObjects("0-3").before().monthlyDollars().transfer()).isCloseTo(4420, withinPercentage(4));
         assertThat(toObjects("0-3").after().monthlyDollars().transfer()).isBetween(800.0, 1000.0);
     }
 

@@ -69,6 +69,9 @@ final class SettingsTest {
                         .settings())
                 .containsEntry("object_log", "fast")
                 .containsEntry("compression", "false");
+        set("{'compression': 'some'}").isRefusal(400, "objects, true or false");
+        assertThat(served.api.set(Map.of("compression", "objects")).join().settings())
+                .containsEntry("compression", "objects");
     }
 
     @Test
@@ -81,7 +84,7 @@ final class SettingsTest {
                                 "broker_retention",
                                 "45m",
                                 "compression",
-                                "false",
+                                "objects",
                                 "format",
                                 "4",
                                 "object_log",
@@ -100,7 +103,7 @@ final class SettingsTest {
                         "broker_retention",
                         "45m",
                         "compression",
-                        "false",
+                        "objects",
                         "format",
                         "4",
                         "object_log",

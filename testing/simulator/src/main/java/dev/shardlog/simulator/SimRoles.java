@@ -52,10 +52,11 @@ public final class SimRoles {
 
     static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
     private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
-            440,
+            147,
             Duration.ofMillis(17),
+            2 << 10,
             Duration.ofMillis(200),
-            100_000,
+            34_000,
             Duration.ofMillis(60),
             1.0,
             768 << 10,

@@ -108,7 +108,9 @@ public final class Host {
                 String name = node.config().name();
                 metadata.onChange(() -> node.credentials()
                         .zone()
-                        .compress(Economy.compresses(metadata().state())));
+                        .compress(
+                                Economy.compresses(metadata().state()),
+                                !Economy.neverCompresses(metadata().state())));
                 var _ = new DebtWitness(loop, metadata, name);
                 SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(

@@ -41,7 +41,7 @@ public final class Node implements AutoCloseable {
         this.probes = new Probes(config.role(), System::nanoTime);
         this.keyring = new Keyring(config, file);
         // Until the cluster's settings are known.
-        keyring.credentials().zone().compress(false);
+        keyring.credentials().zone().compress(false, false);
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;
     }

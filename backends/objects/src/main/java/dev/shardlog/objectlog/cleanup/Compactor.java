@@ -11,6 +11,7 @@ import dev.shardlog.objectlog.format.Extents.Extent;
 import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.read.Fetcher;
 import dev.shardlog.objectlog.service.BucketQueue;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.VerifiedPuts;
@@ -98,10 +99,10 @@ final class Compactor {
                 .toList();
         busy.addAll(shards);
         long small = drafts.stream()
-                .filter(draft -> draft.bytes() < context.tuning().hurryBytes())
+                .filter(draft -> draft.bytes() < context.tuning().smallPackBytes())
                 .count();
-        Duration pace = Duration.ofNanos(
-                context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_SMALL_PACK * ROUNDS_AT_ONCE * small);
+        Duration pace =
+                Duration.ofNanos(ObjectTuning.LONE_PUT_GAP.toNanos() * FLUSHES_PER_SMALL_PACK * ROUNDS_AT_ONCE * small);
         long nonce = loop.random().nextLong();
         return context.copier()
                 .run(() -> {

@@ -31,6 +31,8 @@ public final class ServiceLink {
     /** For how long after a refusal the link's blocks count as queued. */
     private static final Duration PUSHED_BACK_FOR = Duration.ofSeconds(1);
 
+    private static final Duration OVERLOADED_AFTER = Duration.ofSeconds(2);
+
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
 
@@ -59,6 +61,7 @@ public final class ServiceLink {
     private long progressNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private long refusedAtNs;
+    private long keptUpAtNs;
 
     private long lastWaitNs;
     private boolean backingOff;
@@ -68,6 +71,7 @@ public final class ServiceLink {
         this.health = health;
         this.sender = loop.random().nextLong();
         this.refusedAtNs = loop.nowNs() - PUSHED_BACK_FOR.toNanos();
+        this.keptUpAtNs = loop.nowNs();
         this.loop = loop;
         this.network = network;
         this.holder = holder;
@@ -97,6 +101,11 @@ public final class ServiceLink {
     /** Whether the service has more to do than it can take. */
     boolean isPushedBack() {
         return inFlightBytes >= windowBytes || !loop.hasElapsed(refusedAtNs, PUSHED_BACK_FOR);
+    }
+
+    /** Whether that has lasted, while the service went on confirming. An outage of the store does not count. */
+    public boolean isOverloaded() {
+        return loop.hasElapsed(keptUpAtNs, OVERLOADED_AFTER);
     }
 
     /** Whether nothing uses the link, and nothing that it has learned still matters. */
@@ -161,6 +170,9 @@ public final class ServiceLink {
     }
 
     public void tick() {
+        if (!isPushedBack() || progressNs < loop.nowNs() - PUSHED_BACK_FOR.toNanos()) {
+            keptUpAtNs = loop.nowNs();
+        }
         health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
         if (!health.answers(holder)) {
             abortCalls();

@@ -72,7 +72,12 @@ public final class Bundle {
         byte[] plain = new byte[Math.clamp(plainBytes, Block.HEADER_BYTES, MOST_BYTES)];
         try {
             var _ = Zstd.decompressByteArray(
-                    plain, 0, plain.length, payload.array(), payload.position(), payload.remaining());
+                    plain,
+                    0,
+                    plain.length,
+                    payload.array(),
+                    payload.arrayOffset() + payload.position(),
+                    payload.remaining());
         } catch (ZstdException malformed) {
             throw Failure.unknown(
                     "a bundle of segment " + stored.segment() + " is malformed: " + malformed.getMessage());

@@ -6,10 +6,11 @@ import java.time.Duration;
 /**
  * Sizes and periods of an object-log service. None of them carries safety.
  *
- * @param putsPerSecond the puts that all live services together may start
- * @param minFlushGap the least time that a service takes for each put of a small object
+ * @param putsPerSecond the most that a service starts while it puts objects twice. With objects of a quarter of {@code objectBytes}, half again as many
+ * @param minFlushGap the least time that it takes for each of the two puts of a small object
+ * @param hurryBytes from this size on, before compression, an object leaves as soon as {@code putsPerSecond} allows
  * @param brownout the average time of a put above which objects are no longer put twice
- * @param rideBytesPerSecond the load on all live services together up to which every batch rides in two objects
+ * @param rideBytesPerSecond the load on a service, after compression, up to which every batch rides in two objects
  * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
  * @param carryRatio the bytes that may be carried again for each new byte
  * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
@@ -21,6 +22,7 @@ import java.time.Duration;
 public record ObjectTuning(
         int putsPerSecond,
         Duration minFlushGap,
+        int hurryBytes,
         Duration brownout,
         long rideBytesPerSecond,
         Duration carryAfter,
@@ -30,11 +32,15 @@ public record ObjectTuning(
         int directoryObjects,
         Duration packAfter,
         Duration sweepEvery) {
+    /** The gap after an object that is put once. A store that is quicker than this gets every object once. */
+    public static final Duration LONE_PUT_GAP = Duration.ofMillis(17);
+
     public static final ObjectTuning DEFAULT = new ObjectTuning(
-            440,
-            Duration.ofMillis(17),
+            50,
+            Duration.ofMillis(30),
+            256 << 10,
             Duration.ofMillis(200),
-            100_000_000,
+            34_000_000,
             Duration.ofMillis(90),
             0.25,
             512 << 20,
@@ -53,6 +59,7 @@ public record ObjectTuning(
         return new ObjectTuning(
                 putsPerSecond,
                 minFlushGap,
+                hurryBytes,
                 brownout,
                 rideBytesPerSecond,
                 carryAfter,
@@ -79,16 +86,12 @@ public record ObjectTuning(
         return (int) Math.clamp(windowBytes() / 6, 1, 2L * objectBytes);
     }
 
-    public long flushGapNs(int liveServices) {
-        return Math.max(minFlushGap.toNanos(), budgetGapNs(liveServices));
+    public long budgetGapNs() {
+        return 1_000_000_000L / putsPerSecond;
     }
 
-    public long budgetGapNs(int liveServices) {
-        return 1_000_000_000L * liveServices / putsPerSecond;
-    }
-
-    /** An object of this size leaves as soon as the budget allows: waiting longer would also make its upload longer. */
-    public int hurryBytes() {
+    /** A pack below this size is hardly worth its requests. */
+    public int smallPackBytes() {
         return objectBytes / 8;
     }
 }

@@ -29,8 +29,8 @@ public record ServiceContext(
     private static final int INLINE_COPY_BYTES = 512 << 10;
     private static final int THRIFTY_SLOWDOWN = 4;
 
-    /** Keeps a thrifty log's waits far below those at which writers give up on it, however many services share the budget. */
-    private static final long LONGEST_THRIFTY_GAP_NS = Duration.ofMillis(85).toNanos();
+    /** Keeps a thrifty log's waits far below those at which writers give up on it. */
+    private static final long LONGEST_THRIFTY_GAP_NS = Duration.ofMillis(70).toNanos();
 
     public ServiceContext(Loop loop, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
         this(loop, bucket, registry, presence, tuning, loop.worker("compaction"), new Offload(loop));
@@ -46,14 +46,14 @@ public record ServiceContext(
         return registry.retention().compareTo(tuning.packAfter()) > 0;
     }
 
-    /** The time that this service takes for each put of a small object. */
-    public long flushGapNs() {
-        return stretched(tuning.flushGapNs(liveServices()));
+    /** The time that this service takes for each of so many puts of a small object. */
+    public long flushGapNs(int puts) {
+        return stretched((puts == 1 ? ObjectTuning.LONE_PUT_GAP : tuning.minFlushGap()).toNanos());
     }
 
     /** The same for a large object. */
-    public long budgetGapNs() {
-        return stretched(tuning.budgetGapNs(liveServices()));
+    public long budgetGapNs(int puts) {
+        return Math.min(flushGapNs(puts), stretched(tuning.budgetGapNs()));
     }
 
     /** From this size on, an object is large. */
@@ -62,21 +62,14 @@ public record ServiceContext(
     }
 
     public PutPace putPace() {
-        int services = Math.max(1, liveServices());
         return new PutPace(
-                Math.round(1e9 / (double) stretched(tuning.flushGapNs(services))),
-                Math.round(1e9 / (double) stretched(tuning.budgetGapNs(services))),
-                hurryBytes());
+                Math.round(1e9 / (double) flushGapNs(2)), Math.round(1e9 / (double) budgetGapNs(2)), hurryBytes());
     }
 
     private long stretched(long gapNs) {
         return registry.isThrifty()
                 ? Math.max(gapNs, Math.min(THRIFTY_SLOWDOWN * gapNs, LONGEST_THRIFTY_GAP_NS))
                 : gapNs;
-    }
-
-    public int liveServices() {
-        return (int) registry.servers().stream().filter(RecoveryOwners::isUp).count();
     }
 
     /** Whether it falls to this service to look after an incarnation's objects. */

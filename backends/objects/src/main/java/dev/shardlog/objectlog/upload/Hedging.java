@@ -32,7 +32,7 @@ final class Hedging {
     }
 
     boolean putsTwice() {
-        return typicalPutNs > tuning.minFlushGap().toNanos()
+        return typicalPutNs > ObjectTuning.LONE_PUT_GAP.toNanos()
                 && typicalPutNs < tuning.brownout().toNanos();
     }
 
@@ -42,8 +42,8 @@ final class Hedging {
         recentAtNs = nowNs;
     }
 
-    boolean ridesTwice(int liveServices) {
-        return putsTwice() && recentBytes / LOAD_MEMORY_S * liveServices <= tuning.rideBytesPerSecond();
+    boolean ridesTwice() {
+        return putsTwice() && recentBytes / LOAD_MEMORY_S <= tuning.rideBytesPerSecond();
     }
 
     /** One put that hangs is bad luck, so it counts for no more than a slow one. */

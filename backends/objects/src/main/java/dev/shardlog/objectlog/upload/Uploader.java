@@ -211,12 +211,15 @@ final class Uploader {
         putFillerIfOutOfReach();
         List<UploadBatch> cargo = hasRoom() ? chooseCargo() : List.of();
         int puts = cargo.isEmpty() ? 1 : upload(cargo);
-        long gapNs = context.flushGapNs();
+        long gapNs = context.flushGapNs(puts);
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
         // A look that finds nothing to send must not make the next lone write wait.
         if (!cargo.isEmpty()) {
             nextFlushNs = loop.nowNs() + Math.max(gapNs * puts, backoffNs);
-            budgetAllowsNs = loop.nowNs() + Math.max(context.budgetGapNs() * puts, backoffNs);
+            // The time that a store takes grows with an object, so heavy ones are worth more requests.
+            boolean isHeavy = storedBytesOf(cargo) >= tuning.objectBytes() / 4;
+            long budgetNs = context.budgetGapNs(puts) * puts;
+            budgetAllowsNs = loop.nowNs() + Math.max(isHeavy ? budgetNs * 2 / 3 : budgetNs, backoffNs);
         }
         if (!recheckArmed) {
             recheckArmed = true;
@@ -244,8 +247,8 @@ final class Uploader {
                 bytes += batch.bytes();
             }
         }
-        hedging.sentNew(cargo.stream().mapToLong(UploadBatch::storedBytes).sum(), loop.nowNs());
-        boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
+        hedging.sentNew(storedBytesOf(cargo), loop.nowNs());
+        boolean rides = !cargo.isEmpty() && hedging.ridesTwice();
         for (UploadBatch batch : eligible) {
             if (bytes + batch.bytes() <= mostBytes
                     && ((rides && batch.copiesInFlight() == 1)
@@ -256,6 +259,14 @@ final class Uploader {
             }
         }
         return cargo;
+    }
+
+    /** Without the batches that only ride along. */
+    private static long storedBytesOf(List<UploadBatch> cargo) {
+        return cargo.stream()
+                .filter(batch -> batch.copiesInFlight() <= 1)
+                .mapToLong(UploadBatch::storedBytes)
+                .sum();
     }
 
     private boolean isOverdue(UploadBatch batch) {

@@ -58,6 +58,7 @@ public final class BackendRegistry implements Registry {
     private List<String> withheld = List.of();
 
     private List<Server> servers = List.of();
+    private List<String> writersZones = List.of();
     private final Map<String, Boolean> selfSufficient = new HashMap<>();
 
     public BackendRegistry(Metadata metadata, String backend) {
@@ -85,6 +86,10 @@ public final class BackendRegistry implements Registry {
             settings = state.settings();
             listed = members;
             selfSufficient.clear();
+            writersZones = members.values().stream()
+                    .filter(member -> member.role() == Role.WRITER)
+                    .map(Member::zone)
+                    .toList();
             List<Server> latest = members.values().stream()
                     .filter(member -> member.backend().equals(backend))
                     .map(member -> new Server(
@@ -111,12 +116,14 @@ public final class BackendRegistry implements Registry {
                     .filter(server -> !server.isRetiring())
                     .map(Server::zone)
                     .toList();
-            List<String> writing = listed.values().stream()
-                    .filter(member -> member.role() == Role.WRITER)
-                    .map(Member::zone)
-                    .toList();
-            return isSelfSufficient(zone, serving, writing);
+            return isSelfSufficient(zone, serving, writersZones);
         });
+    }
+
+    @Override
+    public List<String> writersZones() {
+        var _ = servers();
+        return writersZones;
     }
 
     static boolean isSelfSufficient(String zone, List<String> serversZones, List<String> writersZones) {

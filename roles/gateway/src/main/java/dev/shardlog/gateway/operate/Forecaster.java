@@ -33,6 +33,9 @@ final class Forecaster {
     /** That of the retail catalog. */
     private static final double COMPRESSION_RATIO = 2.4;
 
+    /** The same in objects, where each shard's few milliseconds are compressed alone. */
+    private static final double BUNDLE_RATIO = 2.1;
+
     private static final double PACK_BYTES = 8 << 20;
     private static final double WINDOW_OBJECT_BYTES = 16 << 20;
 
@@ -89,16 +92,15 @@ final class Forecaster {
 
     private Bill bill(String backend, double writesPerS, double bytesPerS) {
         // A byte comes from its client, and goes once to each zone that has a copy of its partition.
-        return transfer(bytesPerS * (1 + readingZones()) * shareAbroad())
-                .plus(
-                        state.backend(backend).servedBy() == Role.BROKER
-                                ? ofBrokers(backend, bytesPerS)
-                                : ofServices(backend, writesPerS, bytesPerS));
+        boolean isOnObjects = state.backend(backend).servedBy() != Role.BROKER;
+        return transfer(bytesPerS * shareAbroad(), !Economy.neverCompresses(state))
+                .plus(transfer(bytesPerS * readingZones() * shareAbroad(), Economy.compresses(state, isOnObjects)))
+                .plus(!isOnObjects ? ofBrokers(backend, bytesPerS) : ofServices(backend, writesPerS, bytesPerS));
     }
 
     private Bill ofBrokers(String backend, double bytesPerS) {
         Duration kept = Duration.ofMillis(LogArchive.keptMillisOn(state, backend));
-        Bill copies = transfer(bytesPerS * Bill.COPIES_ON_BROKERS * shareAbroad())
+        Bill copies = transfer(bytesPerS * Bill.COPIES_ON_BROKERS * shareAbroad(), Economy.compresses(state, false))
                 .plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, kept, Duration.ZERO));
         return LogArchive.covers(state, backend) ? copies.plus(ofPacks(bytesPerS)) : copies;
     }
@@ -113,19 +115,36 @@ final class Forecaster {
         List<Member> services = up(Role.OBJECT_LOG)
                 .filter(service -> service.backend().equals(backend))
                 .toList();
-        double putsPerS = services.stream()
-                .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
-                .mapToDouble(pace -> pace.putsPerS(writesPerS / services.size(), bytesPerS / services.size()))
-                .sum();
+        int uploaders = uploadersAmong(services);
+        double putsPerS = uploaders
+                * services.stream()
+                        .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
+                        .mapToDouble(pace -> pace.putsPerS(writesPerS / uploaders, bytesPerS / uploaders))
+                        .average()
+                        .orElse(0);
         Set<String> served = zonesOf(services.stream());
         double unserved = up(Role.WRITER)
                 .mapToInt(writer -> served.contains(writer.zone()) ? 0 : 1)
                 .average()
                 .orElse(0);
         return Bill.ofTraffic(0, putsPerS, 0)
-                .plus(rewrites(bytesPerS / WINDOW_OBJECT_BYTES))
-                .plus(ofPacks(bytesPerS))
-                .plus(transfer(bytesPerS * unserved));
+                .plus(rewrites(bytesPerS / BUNDLE_RATIO / WINDOW_OBJECT_BYTES))
+                .plus(ofPacks(bytesPerS / BUNDLE_RATIO))
+                .plus(transfer(bytesPerS * unserved, Economy.compresses(state, true)));
+    }
+
+    private int uploadersAmong(List<Member> services) {
+        Set<String> zones = zonesOf(services.stream());
+        return zones.size() < 2
+                ? PutPace.uploadersOfAll(services.size(), (int) up(Role.WRITER).count())
+                : zones.stream()
+                        .mapToInt(zone -> PutPace.uploadersOfZone(
+                                countIn(zone, services.stream()), countIn(zone, up(Role.WRITER))))
+                        .sum();
+    }
+
+    private static int countIn(String zone, Stream<Member> members) {
+        return (int) members.filter(member -> member.zone().equals(zone)).count();
     }
 
     /** An object that replaces others is put, listed and read back. */
@@ -133,8 +152,8 @@ final class Forecaster {
         return Bill.ofTraffic(0, 2 * objectsPerS, objectsPerS);
     }
 
-    private Bill transfer(double bytesPerS) {
-        return Bill.ofTraffic(bytesPerS * SENT_PER_BYTE / (Economy.compresses(state) ? COMPRESSION_RATIO : 1), 0, 0);
+    private static Bill transfer(double bytesPerS, boolean isCompressed) {
+        return Bill.ofTraffic(bytesPerS * SENT_PER_BYTE / (isCompressed ? COMPRESSION_RATIO : 1), 0, 0);
     }
 
     /** How likely a shard's writer is to be in another zone than some node. */

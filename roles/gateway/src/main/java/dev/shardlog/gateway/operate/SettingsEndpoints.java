@@ -77,10 +77,11 @@ public final class SettingsEndpoints {
                                 count(body, PARTITIONS, state.shards().size()),
                                 flag(body, CHANGES, "true", "false"),
                                 flag(body, OBJECT_LOG, "thrifty", "fast"),
-                                flag(body, COMPRESSION, "true", "false"),
+                                isCompression(body, "true"),
                                 flag(body, ARCHIVE, "on", "off"),
                                 brokerRetentionMillis,
-                                flag(body, DOUBTS, "held", "accepted"))))
+                                flag(body, DOUBTS, "held", "accepted"),
+                                isCompression(body, "false"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -93,6 +94,14 @@ public final class SettingsEndpoints {
             throw Failure.invalid("'" + key + "' must be " + yes + " or " + no + ", not " + body.text(key));
         }
         return body.has(key) ? body.text(key).equals(yes) : null;
+    }
+
+    private static @Nullable Boolean isCompression(JsonBody body, String value) {
+        if (body.has(COMPRESSION) && !List.of("true", "false", "objects").contains(body.text(COMPRESSION))) {
+            throw Failure.invalid(
+                    "'" + COMPRESSION + "' must be objects, true or false, not " + body.text(COMPRESSION));
+        }
+        return body.has(COMPRESSION) ? body.text(COMPRESSION).equals(value) : null;
     }
 
     private static int format(String text, ClusterState state) {
@@ -131,7 +140,7 @@ public final class SettingsEndpoints {
                 BROKER_RETENTION,
                 Periods.spell(LogArchive.brokerRetentionMillis(state)),
                 COMPRESSION,
-                Boolean.toString(Economy.compresses(state)),
+                Economy.alwaysCompresses(state) ? "true" : Economy.neverCompresses(state) ? "false" : "objects",
                 OBJECT_LOG,
                 Economy.isThrifty(state) ? "thrifty" : "fast",
                 FORMAT,

@@ -92,7 +92,7 @@ final class SteadyCopy {
         this.costs = costs;
         this.refreshNs = tuning.refreshPeriod().toNanos();
         this.state = mapped.apply(
-                new SettingsCommand.Configure(null, null, null, null, changes, null, null, null, null, null));
+                new SettingsCommand.Configure(null, null, null, null, changes, null, null, null, null, null, null));
         this.mapping = mappings.find(mapped, SteadyFeed.INDEX);
         this.store = IndexStore.open(
                 folder,
