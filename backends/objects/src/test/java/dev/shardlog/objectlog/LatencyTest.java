@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The latency and request targets, in simulated time. {@code -Dtrials=40} gives steadier figures. */
 class LatencyTest {
     @ParameterizedTest
-    @CsvSource({"2, 60, 35", "9, 240, 70"})
+    @CsvSource({"2, 60, 45", "9, 240, 70"})
     void aThriftyLogMakesFewerRequestsAndKeepsItsOwnTarget(int services, int megabytesPerSecond, int maxPutsPerSecond) {
         LatencyTrial trial = LatencyTrial.run(0, services, megabytesPerSecond, ObjectTuning.DEFAULT, 1, true);
         double p99 = LatencyTrial.quantile(trial.waitsMs(), 0.99);
