@@ -13,6 +13,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
+import dev.shardlog.objectlog.client.NearbyReads;
 import dev.shardlog.objectlog.client.ServiceHealth;
 import dev.shardlog.objectlog.client.ServiceLink;
 import dev.shardlog.objectlog.client.Uploaders;
@@ -60,6 +61,7 @@ public final class ObjectBackend implements Backend {
     private final Registry registry;
     private final String zone;
     private final ServiceHealth health;
+    private final NearbyReads nearby;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
     /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
@@ -77,6 +79,7 @@ public final class ObjectBackend implements Backend {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
+        this.nearby = new NearbyReads(loop, network);
         this.overloadedNs = loop.nowNs() - SPREAD_FOR.toNanos();
         this.health = new ServiceHealth(loop, network, registry, silent -> {
             ServiceLink link = links.get(silent);
@@ -312,6 +315,20 @@ public final class ObjectBackend implements Backend {
                     .thenApply(answer -> Block.split(answer.joined()));
         }
 
+        @Override
+        public boolean hasNearbyCopy() {
+            return followerOf(holder).isPresent();
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> readNearby(long offset, long limit, int maxBytes) {
+            return followerOf(holder)
+                    .map(follower -> nearby.read(
+                            follower.address(),
+                            new ReadUploads(holder.incarnation(), segment, offset, limit, maxBytes, false)))
+                    .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
+        }
+
         /** Turns to another service only once this one fails {@code fit}, since a seal there may fence the holder. */
         private <R> CompletableFuture<R> ask(
                 Request<R> request, Predicate<ServiceLink> fit, Duration holderTimeout, int tries) {
@@ -341,6 +358,20 @@ public final class ObjectBackend implements Backend {
                         return another ? ask(request, fit, holderTimeout, tries - 1) : failedFuture(failure);
                     });
         }
+    }
+
+    /** The service that gets another zone's objects for this one. It is the last in line, which uploads only if all do. */
+    private Optional<Registry.Server> followerOf(Placement.Holder uploader) {
+        Registry.Server follower = null;
+        boolean isAbroad = false;
+        for (Registry.Server server : registry.servers()) {
+            if (RecoveryOwners.isUp(server) && server.zone().equals(zone)) {
+                follower = server;
+            } else if (RecoveryOwners.isUp(server) && server.incarnation() == uploader.incarnation()) {
+                isAbroad = true;
+            }
+        }
+        return isAbroad ? Optional.ofNullable(follower) : Optional.empty();
     }
 
     private boolean hasBetter(Registry.Server server, List<Registry.Server> line, Predicate<ServiceLink> fit) {

@@ -16,6 +16,7 @@ import dev.shardlog.objectlog.catalog.PackFinder;
 import dev.shardlog.objectlog.catalog.SealRelay;
 import dev.shardlog.objectlog.catalog.Standby;
 import dev.shardlog.objectlog.cleanup.Cleaner;
+import dev.shardlog.objectlog.follow.Follower;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.read.Fetcher;
 import dev.shardlog.objectlog.read.LostObjects;
@@ -25,10 +26,12 @@ import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.AskFitness;
+import dev.shardlog.objectlog.service.ServiceMessages.AwaitStored;
 import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.ProbeUploader;
 import dev.shardlog.objectlog.service.ServiceMessages.Progress;
 import dev.shardlog.objectlog.service.ServiceMessages.Pulse;
+import dev.shardlog.objectlog.service.ServiceMessages.ReadFollowed;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Spared;
@@ -110,6 +113,10 @@ public final class ObjectLog {
         network.serve(KeepSpare.class, this::keepSpare);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
+        network.serve(ReadFollowed.class, new Follower(context, network)::read);
+        network.serve(
+                AwaitStored.class,
+                asked -> intakeOf(asked.incarnation()).announcer().await(asked.heard()));
         network.serve(ProbeUploader.class, probe -> pulse());
         network.serve(AskFitness.class, asked -> completedFuture(opinionOf(bucket)));
         Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());

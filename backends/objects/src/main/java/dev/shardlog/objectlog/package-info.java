@@ -7,8 +7,8 @@
  * <p>{@link dev.shardlog.objectlog.ObjectLog} is the service. It has no disk.
  *
  * <ul>
- *   <li><b>Append.</b> {@code UploadIntake} puts each segment's blocks in order, {@code Uploader} stores many segments in
- *       one object, and {@code Fences} is asked before anything is confirmed.
+ *   <li><b>Append.</b> {@code UploadIntake} puts each segment's blocks in order, {@code Uploader} stores many segments'
+ *       {@code Bundle}s in one object, and {@code Fences} is asked before anything is confirmed.
  *   <li><b>Regroup.</b> {@code WindowWriter} stores the last seconds again from {@code RecentRuns}, sorted by segment.
  *       {@code Standby} follows the windows of the service that this one would succeed.
  *   <li><b>Find.</b> Every object starts with a {@code Table}. A {@code ObjectIndex} holds the tables of one incarnation's
@@ -16,6 +16,7 @@
  *       GapSearch} finds by the rules of the {@code Watermark}.
  *   <li><b>Read.</b> {@code SegmentReader} starts a {@code BlockSearch}, which looks in the catalog and then asks
  *       {@code PackFinder}; {@code Fetcher} gets the bytes. {@code LostObjects} tells health what could not be found.
+ *   <li><b>Follow.</b> A {@code Follower} gets the objects that another zone's {@code Announcer} names, for its own zone's readers.
  *   <li><b>Clean.</b> {@code Cleaner} deletes what is dead, {@code Compactor} regroups what lives long into packs of
  *       one shard, and {@code PackSweeper} deletes those.
  *   <li><b>Spare.</b> {@code SparePacker} copies the brokers' log into packs, for a recovery that has lost them.

@@ -1,10 +1,13 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Segment;
+
 /** The settings that trade the bill against waits or CPU. A value is stored only while it differs from the default. */
 public final class Economy {
     private static final String THRIFTY = "thrifty";
     private static final String COMPRESSION = "compression";
     private static final String NO_COMPRESSION = "no-compression";
+    private static final String READS_FROM_WRITERS = "reads-from-writers";
 
     private Economy() {}
 
@@ -40,6 +43,24 @@ public final class Economy {
 
     public static boolean compresses(ClusterState state, boolean isOnObjects) {
         return alwaysCompresses(state) || (isOnObjects && !neverCompresses(state));
+    }
+
+    /**
+     * The setting {@code zone_reads=writers}. Changes on objects then show one GET sooner in the other zones. It is off because three
+     * times the bytes then cross zones. Turn it on where those are not billed. See journal/bill.md.
+     */
+    public static boolean readsFromWriters(ClusterState state) {
+        return state.values().containsKey(READS_FROM_WRITERS);
+    }
+
+    /** Whether indexers outside the zone of the shard's writer get its newest writes from the bucket. */
+    public static boolean isReadFromBucket(ClusterState state, int shard) {
+        Segment open = state.shard(shard).chain().open();
+        return open != null && state.backend(open.backend()).servedBy() != Role.BROKER && !readsFromWriters(state);
+    }
+
+    static void setReadsFromWriters(Draft draft, boolean on) {
+        set(draft, READS_FROM_WRITERS, on, "set other zones to read from " + (on ? "writers" : "the bucket"));
     }
 
     static void setThrifty(Draft draft, boolean on) {

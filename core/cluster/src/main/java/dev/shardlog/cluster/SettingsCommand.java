@@ -23,14 +23,15 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Boolean archive,
             @Nullable Long brokerRetentionMillis,
             @Nullable Boolean doubtsHeld,
-            @Nullable Boolean noCompression)
+            @Nullable Boolean noCompression,
+            @Nullable Boolean readsFromWriters)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null, null, null, null, null, null, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null, null, null, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
@@ -38,15 +39,15 @@ public sealed interface SettingsCommand extends Command {
         }
 
         public static Configure archiving(boolean on) {
-            return new Configure(null, null, null, null, null, null, null, on, null, null, null);
+            return new Configure(null, null, null, null, null, null, null, on, null, null, null, null);
         }
 
         public static Configure retainingOnBrokers(long millis) {
-            return new Configure(null, null, null, null, null, null, null, null, millis, null, null);
+            return new Configure(null, null, null, null, null, null, null, null, millis, null, null, null);
         }
 
         public static Configure holdingDoubts(boolean held) {
-            return new Configure(null, null, null, null, null, null, null, null, null, held, null);
+            return new Configure(null, null, null, null, null, null, null, null, null, held, null, null);
         }
 
         @Override
@@ -69,6 +70,9 @@ public sealed interface SettingsCommand extends Command {
             }
             if (noCompression != null) {
                 Economy.setNoCompression(draft, noCompression);
+            }
+            if (readsFromWriters != null) {
+                Economy.setReadsFromWriters(draft, readsFromWriters);
             }
             if (archive != null) {
                 LogArchive.set(draft, archive);

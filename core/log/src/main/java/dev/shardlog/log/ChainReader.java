@@ -34,6 +34,19 @@ public final class ChainReader {
         return blocks(segment, segment.offsetOf(from), segment.offsetOf(until), maxBytes);
     }
 
+    /** See {@link Loglet#hasNearbyCopy}. */
+    public boolean hasNearbyCopy(Segment segment) {
+        return loglet(segment).hasNearbyCopy();
+    }
+
+    /** Like {@link #read}, but it fails unless {@link Loglet#readNearby} has the blocks. */
+    public CompletableFuture<List<Batch>> readNearby(Segment segment, long from, long until, int maxBytes) {
+        require(segment.start() <= from && from < until, "a read lies inside its segment");
+        long offset = segment.offsetOf(from);
+        long limit = segment.offsetOf(until);
+        return checked(segment, offset, limit, loglet(segment).readNearby(offset, limit, maxBytes));
+    }
+
     /** See {@link Backend#storeInReserve}. */
     CompletableFuture<Done> storeInReserve(Segment segment, List<Block> blocks) {
         return backends.apply(segment.backend()).storeInReserve(segment.id(), segment.placement(), blocks);
@@ -74,7 +87,12 @@ public final class ChainReader {
     }
 
     private CompletableFuture<List<Batch>> blocks(Segment segment, long offset, long limit, int maxBytes) {
-        return loglet(segment).read(offset, limit, maxBytes).thenApply(blocks -> {
+        return checked(segment, offset, limit, loglet(segment).read(offset, limit, maxBytes));
+    }
+
+    private static CompletableFuture<List<Batch>> checked(
+            Segment segment, long offset, long limit, CompletableFuture<List<Block>> read) {
+        return read.thenApply(blocks -> {
             if (blocks.isEmpty()
                     || offset < blocks.getFirst().offset()
                     || offset >= blocks.getFirst().nextOffset()) {

@@ -19,6 +19,9 @@ public interface Loglet {
     /** How long {@link #findTail} waits for a server's answer. A caller that suspects a loss calls again meanwhile. */
     Duration SEAL_TIMEOUT = Duration.ofSeconds(16);
 
+    /** How long {@link #readNearby} waits for blocks that are on their way. */
+    Duration NEARBY_PATIENCE = Duration.ofMillis(150);
+
     /** Labels a failure to find a log's end although every server has been heard: writes may be gone. */
     String SHORTFALL = "shortfall";
 
@@ -85,4 +88,17 @@ public interface Loglet {
      * durable, so a missing or damaged block is a transient failure, or {@code GONE} if the segment is dead.
      */
     CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes);
+
+    /** Whether the segment is written in another zone, and {@link #readNearby} is worth trying. */
+    default boolean hasNearbyCopy() {
+        return false;
+    }
+
+    /**
+     * Like {@link #read}, for the newest blocks, and without bytes between zones. It gives none if they are not at hand within
+     * {@link #NEARBY_PATIENCE}, which says nothing of the segment.
+     */
+    default CompletableFuture<List<Block>> readNearby(long offset, long limit, int maxBytes) {
+        return CompletableFuture.completedFuture(List.of());
+    }
 }

@@ -17,7 +17,18 @@ public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fet
      *
      * @param labelled whether it wants only writes whose segment is certain
      */
-    public record Cursor(int shard, long from, int maxBytes, boolean labelled) {}
+    public record Cursor(int shard, long from, int maxBytes, boolean labelled) {
+        private static final int MARK_ALONE = -1;
+
+        Cursor forMarkAlone() {
+            return new Cursor(shard, from, MARK_ALONE, labelled);
+        }
+
+        /** Whether the reader gets the blocks elsewhere. */
+        public boolean wantsMarkAlone() {
+            return maxBytes == MARK_ALONE;
+        }
+    }
 
     /**
      * News for one cursor.

@@ -67,6 +67,7 @@ public final class LogReader implements TailSource {
     private final NodeDetours writers;
     private final Metadata metadata;
     private final ChainReader chains;
+    private @Nullable ZoneReads zoneReads;
     private final Trigger poll;
     private final Trigger hurry;
     private final List<Read> waiting = new ArrayList<>();
@@ -89,6 +90,12 @@ public final class LogReader implements TailSource {
         this.chains = new ChainReader(backends);
         this.poll = new Trigger(loop, pace, () -> poll(read -> true));
         this.hurry = new Trigger(loop, HURRIED_PACE, () -> poll(this::isHurried));
+    }
+
+    /** Lets it read other zones' shards from the bucket, which is cheaper and later. Returns this reader. */
+    public LogReader savingOnZones() {
+        zoneReads = new ZoneReads(loop, chains);
+        return this;
     }
 
     /**
@@ -179,6 +186,9 @@ public final class LogReader implements TailSource {
     public void hurry(int shard) {
         hurried.set(shard);
         hurry.request();
+        if (zoneReads != null) {
+            zoneReads.hurry(shard);
+        }
     }
 
     private boolean isHurried(Read read) {
@@ -197,7 +207,6 @@ public final class LogReader implements TailSource {
         ClusterState state = metadata.state();
         List<Read> reads = waiting.stream().filter(due).toList();
         waiting.removeIf(due);
-        reads.forEach(read -> hurried.clear(read.cursor().shard()));
         Map<Address, List<Read>> byWriter = new LinkedHashMap<>();
         for (Read read : reads) {
             try {
@@ -215,6 +224,7 @@ public final class LogReader implements TailSource {
             }
         }
         byWriter.forEach(this::fetch);
+        reads.forEach(read -> hurried.clear(read.cursor().shard()));
     }
 
     private boolean isOld(Read read) {
@@ -230,18 +240,28 @@ public final class LogReader implements TailSource {
         for (Read read : reads) {
             waitNs = Math.clamp(read.deadlineNs() - loop.nowNs(), 0, waitNs);
         }
-        Fetch fetch = new Fetch(reads.stream().map(Read::cursor).toList(), (int) Math.ceilDiv(waitNs, 1_000_000));
+        Fetch fetch = new Fetch(reads.stream().map(this::cursorOf).toList(), (int) Math.ceilDiv(waitNs, 1_000_000));
         loop.when(
                 writers.call(writer, fetch, loop.timings().tailSilence()),
-                news -> hear(reads, news),
+                news -> hear(reads, fetch, news),
                 failure -> reads.forEach(read -> readBackend(read, null)));
     }
 
-    private void hear(List<Read> reads, Fetch.News news) {
+    private Fetch.Cursor cursorOf(Read read) {
+        return zoneReads != null && !isHurried(read) && zoneReads.serves(metadata.state(), read.cursor())
+                ? read.cursor().forMarkAlone()
+                : read.cursor();
+    }
+
+    private void hear(List<Read> reads, Fetch fetch, Fetch.News news) {
         BitSet handled = new BitSet();
         for (Fetch.Slice slice : news.slices()) {
             handled.set(slice.cursor());
-            take(reads.get(slice.cursor()), slice);
+            if (zoneReads != null && fetch.cursors().get(slice.cursor()).wantsMarkAlone()) {
+                takeMark(reads.get(slice.cursor()), slice, zoneReads);
+            } else {
+                take(reads.get(slice.cursor()), slice);
+            }
         }
         for (int cursor : news.unanswered()) {
             handled.set(cursor);
@@ -282,6 +302,22 @@ public final class LogReader implements TailSource {
                 } else {
                     loop.schedule(RETRY_PAUSE, () -> enqueue(read));
                 }
+            }
+        }));
+    }
+
+    private void takeMark(Read read, Fetch.Slice slice, ZoneReads nearby) {
+        if (isHurried(read)) {
+            enqueue(read);
+            return;
+        }
+        Segment segment = segmentOf(read, slice);
+        long until = segment == null ? 0 : ChainReader.readableUntil(segment, slice.mark());
+        loop.detach(nearby.read(read.cursor(), segment, until).thenAccept(page -> {
+            if (page == null) {
+                enqueue(read);
+            } else {
+                read.page().complete(page);
             }
         }));
     }

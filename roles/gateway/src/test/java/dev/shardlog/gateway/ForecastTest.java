@@ -99,7 +99,7 @@ class ForecastTest {
             cluster.join("writer-2", Role.WRITER, "y");
         });
         write("writer-1", "brokers", new Traffic(80_000, BYTES, 0, 3000, 9000, 0));
-        served.api.set(Map.of("compression", "false")).join();
+        served.api.set(Map.of("compression", "false", "zone_reads", "writers")).join();
         double withNoServiceInOneZone =
                 toObjects("0-3").after().monthlyDollars().transfer();
         served.change(cluster -> cluster.join("object-log-2", Role.OBJECT_LOG, "y"));
@@ -113,9 +113,9 @@ class ForecastTest {
         assertThat(withNoServiceInOneZone).isCloseTo(3000, withinPercentage(4));
         assertThat(toObjects("0-3").after().monthlyDollars().transfer()).isBetween(800.0, 1000.0);
 
-        served.api.set(Map.of("compression", "objects")).join();
+        served.api.set(Map.of("compression", "objects", "zone_reads", "bucket")).join();
         assertThat(toObjects("0-3").before().monthlyDollars().transfer()).isCloseTo(4420, withinPercentage(4));
-        assertThat(toObjects("0-3").after().monthlyDollars().transfer()).isBetween(800.0, 1000.0);
+        assertThat(toObjects("0-3").after().monthlyDollars().transfer()).isCloseTo(450, withinPercentage(4));
     }
 
     @Test

@@ -69,6 +69,8 @@ final class SettingsTest {
                         .settings())
                 .containsEntry("object_log", "fast")
                 .containsEntry("compression", "false");
+        assertThat(served.api.set(Map.of("zone_reads", "writers")).join().settings())
+                .containsEntry("zone_reads", "writers");
         set("{'compression': 'some'}").isRefusal(400, "objects, true or false");
         assertThat(served.api.set(Map.of("compression", "objects")).join().settings())
                 .containsEntry("compression", "objects");
@@ -85,6 +87,8 @@ final class SettingsTest {
                                 "45m",
                                 "compression",
                                 "objects",
+                                "zone_reads",
+                                "bucket",
                                 "format",
                                 "4",
                                 "object_log",
@@ -104,6 +108,8 @@ final class SettingsTest {
                         "45m",
                         "compression",
                         "objects",
+                        "zone_reads",
+                        "bucket",
                         "format",
                         "4",
                         "object_log",

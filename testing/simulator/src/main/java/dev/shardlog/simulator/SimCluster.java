@@ -351,7 +351,10 @@ public final class SimCluster {
         Running process = new Running(
                 node,
                 metadata,
-                backend -> backends.computeIfAbsent(backend, unopened -> SimRoles.connect(node, metadata, backend)));
+                backend -> backends.computeIfAbsent(
+                        backend,
+                        unopened -> SimRoles.connect(
+                                node, metadata, backend, roles.containsKey(name) ? zoneOf(name) : "")));
         processes.put(name, process);
         return process;
     }

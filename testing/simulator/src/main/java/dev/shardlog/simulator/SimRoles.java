@@ -191,10 +191,10 @@ public final class SimRoles {
         return new LogReader(node, network, metadata, backends, pace);
     }
 
-    static Backend connect(SimNode node, Metadata metadata, String backend) {
+    static Backend connect(SimNode node, Metadata metadata, String backend, String zone) {
         Registry registry = new BackendRegistry(metadata, backend);
         return metadata.state().backend(backend).servedBy() == Role.BROKER
                 ? new BrokerBackend(node, node.network(), registry)
-                : new ObjectBackend(node, node.network(), registry);
+                : new ObjectBackend(node, node.network(), registry, zone);
     }
 }

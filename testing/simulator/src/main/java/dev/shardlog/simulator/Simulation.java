@@ -49,9 +49,9 @@ public final class Simulation {
         return seed % 5 == 1;
     }
 
-    /** In half the seeds the indexers share a zone, and so their segments and their reading of the log. */
+    /** In half the seeds the indexers share a zone, and so their segments and their reading of the log. A service there follows the others for them. */
     private static String zoneOf(String name, long seed) {
-        return seed / 10 % 2 == 0 && name.startsWith("indexer-") ? "search" : name;
+        return seed / 10 % 2 == 0 && (name.startsWith("indexer-") || name.equals("object-log-2")) ? "search" : name;
     }
 
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */

@@ -5,13 +5,11 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.BucketScans;
 import dev.shardlog.objectlog.catalog.PackFinder;
-import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.MemoryQueue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,8 +33,6 @@ public final class SegmentReader {
 
     /** Of the latest reads. A read fetches so much less than it may return. */
     private double storedPerByte = 1;
-
-    private record Selected(byte[] joined, double storedPerByte) {}
 
     /** Memory for one kind of read. As it fills, reads get smaller before any is refused. */
     private static final class Allowance {
@@ -97,7 +93,7 @@ public final class SegmentReader {
         ReadUploads read = asked.withMaxBytes(memory.grant(asked.maxBytes()));
         BlockSearch search = search(read.withMaxBytes((int) Math.ceil(read.maxBytes() * storedPerByte)));
         return search.run()
-                .thenCompose(blocks -> context.copy(costOf(read, blocks), () -> select(read, blocks)))
+                .thenCompose(blocks -> context.copy(costOf(read, blocks), () -> Selection.of(read, blocks)))
                 .handle((selected, error) -> {
                     memory.takeBack(read.maxBytes());
                     search.release();
@@ -136,35 +132,11 @@ public final class SegmentReader {
         return search.run().whenComplete((blocks, error) -> search.release());
     }
 
-    /** The most bytes that {@link #select} copies or inflates, about. */
+    /** The most bytes that a {@link Selection} copies or inflates, about. */
     private static long costOf(ReadUploads read, List<Block> stored) {
         long bytes = stored.stream().mapToLong(Block::size).sum();
         return stored.stream().anyMatch(Block::isBundle)
                 ? Math.max(bytes, Math.min(read.maxBytes(), 16 * bytes))
                 : bytes;
-    }
-
-    private static Selected select(ReadUploads read, List<Block> stored) {
-        List<Block> selected = new ArrayList<>();
-        long bytes = 0;
-        double storedBytes = 0;
-        for (Block each : stored) {
-            if (isWanted(read, each, bytes)) {
-                List<Block> blocks = Bundle.open(each);
-                double share = (double) each.size() / Block.sizeOf(blocks);
-                for (Block block : blocks) {
-                    if (isWanted(read, block, bytes)) {
-                        selected.add(block);
-                        bytes += block.size();
-                        storedBytes += share * block.size();
-                    }
-                }
-            }
-        }
-        return new Selected(Block.join(selected), bytes == 0 ? 1 : storedBytes / (double) bytes);
-    }
-
-    private static boolean isWanted(ReadUploads read, Block block, long bytesBefore) {
-        return block.nextOffset() > read.offset() && block.offset() < read.limit() && bytesBefore < read.maxBytes();
     }
 }

@@ -88,6 +88,23 @@ public final class ServiceMessages {
 
     public record Blocks(byte[] joined) {}
 
+    /** Asks an uploader which shared objects it has stored since its announcement of this number. It waits a while for one. */
+    @Compact
+    @WireName("objects.await-stored")
+    public record AwaitStored(long incarnation, long heard) implements Request<StoredNews> {}
+
+    @Compact
+    public record StoredNews(long announced, long[] sequences) {}
+
+    /** See {@link dev.shardlog.loglet.Loglet#readNearby}. */
+    @Compact
+    @WireName("objects.read-followed")
+    public record ReadFollowed(List<ReadUploads> reads) implements Request<FollowedBlocks> {}
+
+    /** @param joined for each read, its blocks or none */
+    @Compact
+    public record FollowedBlocks(List<byte[]> joined) {}
+
     /** See {@link dev.shardlog.loglet.Backend#fitness}. */
     @WireName("objects.ask-fitness")
     public record AskFitness() implements Request<Fitness.Opinion> {}

@@ -8,6 +8,7 @@ import dev.shardlog.objectlog.batch.UploadBatch;
 import dev.shardlog.objectlog.batch.UploadingSegment;
 import dev.shardlog.objectlog.catalog.Fences;
 import dev.shardlog.objectlog.catalog.ObjectIndex;
+import dev.shardlog.objectlog.follow.Announcer;
 import dev.shardlog.objectlog.read.Fetcher;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
@@ -53,6 +54,7 @@ public final class UploadIntake implements Uploader.Listener {
     private final ObjectIndex catalog;
     private final Uploader uploader;
     private final WindowWriter windows;
+    private final Announcer announcer;
     private final Runnable onFenced;
     private final Map<SegmentId, UploadingSegment> segments = new LinkedHashMap<>();
 
@@ -72,6 +74,7 @@ public final class UploadIntake implements Uploader.Listener {
         this.registry = context.registry();
         this.catalog = catalog;
         this.onFenced = onFenced;
+        this.announcer = new Announcer(loop);
         this.uploader = new Uploader(context, catalog, fetcher, fences, this);
         this.windows = new WindowWriter(context, catalog, fetcher.recentRuns(), this::merged);
         this.answering = new Trigger(loop, Duration.ofMillis(1), this::answer);
@@ -89,6 +92,10 @@ public final class UploadIntake implements Uploader.Listener {
         return uploader.freeBytes() < 2 * marginBytes
                 && catalog.runs() < maxRuns
                 && !(uploader.isRefused() && isStalled());
+    }
+
+    public Announcer announcer() {
+        return announcer;
     }
 
     public void doubtStore() {
@@ -161,6 +168,11 @@ public final class UploadIntake implements Uploader.Listener {
         uploader.tick();
         windows.closeIfDue();
         answer();
+    }
+
+    @Override
+    public void put(long sequence) {
+        announcer.announce(sequence);
     }
 
     @Override

@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class Uploader {
     /** Hears the outcome of uploads. */
     interface Listener {
+        /** This shared object is in the store, and has blocks that are not yet confirmed. */
+        void put(long sequence);
+
         /** These parts are durable, and any sealer will find them. */
         void stored(List<UploadBatch.Part> parts);
 
@@ -311,6 +314,9 @@ final class Uploader {
                 .thenCompose(done -> {
                     storeAnswered();
                     StoredObject stored = stored(table);
+                    if (cargo.stream().anyMatch(unconfirmed::contains)) {
+                        listener.put(table.sequence());
+                    }
                     if (!context.writesWindows()) {
                         fetcher.remember(stored, object);
                     }

@@ -36,6 +36,12 @@ final class Forecaster {
     /** The same in objects, where each shard's few milliseconds are compressed alone. */
     private static final double BUNDLE_RATIO = 2.1;
 
+    /** What marks and misses leave of the indexers' bytes between zones, where they read from the bucket. */
+    private static final double STILL_FROM_WRITERS = 0.05;
+
+    /** In each other zone. An object is put twice, and a late get is made again. */
+    private static final double GETS_FOR_A_PUT = 0.6;
+
     private static final double PACK_BYTES = 8 << 20;
     private static final double WINDOW_OBJECT_BYTES = 16 << 20;
 
@@ -94,7 +100,12 @@ final class Forecaster {
         // A byte comes from its client, and goes once to each zone that has a copy of its partition.
         boolean isOnObjects = state.backend(backend).servedBy() != Role.BROKER;
         return transfer(bytesPerS * shareAbroad(), !Economy.neverCompresses(state))
-                .plus(transfer(bytesPerS * readingZones() * shareAbroad(), Economy.compresses(state, isOnObjects)))
+                .plus(transfer(
+                        bytesPerS
+                                * readingZones()
+                                * shareAbroad()
+                                * (isOnObjects && !Economy.readsFromWriters(state) ? STILL_FROM_WRITERS : 1),
+                        Economy.compresses(state, isOnObjects)))
                 .plus(!isOnObjects ? ofBrokers(backend, bytesPerS) : ofServices(backend, writesPerS, bytesPerS));
     }
 
@@ -127,7 +138,12 @@ final class Forecaster {
                 .mapToInt(writer -> served.contains(writer.zone()) ? 0 : 1)
                 .average()
                 .orElse(0);
-        return Bill.ofTraffic(0, putsPerS, 0)
+        return Bill.ofTraffic(
+                        0,
+                        putsPerS,
+                        Economy.readsFromWriters(state)
+                                ? 0
+                                : putsPerS * Math.max(0, served.size() - 1) * GETS_FOR_A_PUT)
                 .plus(rewrites(bytesPerS / BUNDLE_RATIO / WINDOW_OBJECT_BYTES))
                 .plus(ofPacks(bytesPerS / BUNDLE_RATIO))
                 .plus(transfer(bytesPerS * unserved, Economy.compresses(state, true)));

@@ -33,6 +33,7 @@ public final class SettingsEndpoints {
     private static final String PARTITIONS = "partitions";
     private static final String CHANGES = "changes";
     private static final String OBJECT_LOG = "object_log";
+    private static final String ZONE_READS = "zone_reads";
     private static final String COMPRESSION = "compression";
     private static final String ARCHIVE = "archive";
     private static final String BROKER_RETENTION = "broker_retention";
@@ -64,7 +65,8 @@ public final class SettingsEndpoints {
                 COMPRESSION,
                 ARCHIVE,
                 BROKER_RETENTION,
-                DOUBTS);
+                DOUBTS,
+                ZONE_READS);
         Long retentionMillis = millis(body, RETENTION);
         Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
         return surveyor.synced()
@@ -81,7 +83,8 @@ public final class SettingsEndpoints {
                                 flag(body, ARCHIVE, "on", "off"),
                                 brokerRetentionMillis,
                                 flag(body, DOUBTS, "held", "accepted"),
-                                isCompression(body, "false"))))
+                                isCompression(body, "false"),
+                                flag(body, ZONE_READS, "writers", "bucket"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -143,6 +146,8 @@ public final class SettingsEndpoints {
                 Economy.alwaysCompresses(state) ? "true" : Economy.neverCompresses(state) ? "false" : "objects",
                 OBJECT_LOG,
                 Economy.isThrifty(state) ? "thrifty" : "fast",
+                ZONE_READS,
+                Economy.readsFromWriters(state) ? "writers" : "bucket",
                 FORMAT,
                 String.valueOf(state.format()),
                 RETENTION,

@@ -84,7 +84,7 @@ public interface LogSource {
 
     /** Reads as the indexer with this name, which shares the work with the other copies in its zone. */
     static LogSource of(Loop loop, Network network, Metadata metadata, String name, LogReader reader) {
-        RelayedReader tail = new RelayedReader(loop, network, reader, new Relays(loop, metadata, name));
+        RelayedReader tail = new RelayedReader(loop, network, reader.savingOnZones(), new Relays(loop, metadata, name));
         AppliedPositions others = new AppliedPositions(loop, new NodeDetours(loop, network, metadata));
         return new LogSource() {
             private final Map<Integer, String> failures = new HashMap<>();

@@ -149,7 +149,9 @@ public final class TailServer {
             }
             cache.follow(cursor.shard());
             if (cursor.from() < limitFor(cursor, log) && room > 0) {
-                TailCache.Run run = cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
+                TailCache.Run run = cursor.wantsMarkAlone()
+                        ? new TailCache.Run(cursor.from(), new byte[0])
+                        : cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
                 slices.add(slice(place, cursor, log, run));
                 room -= run.blocks().length;
             } else if (cursor.from() < log.tail()) {

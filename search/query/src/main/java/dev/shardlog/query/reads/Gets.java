@@ -50,9 +50,8 @@ final class Gets {
     CompletableFuture<Found> get(String scope, String id, int mostBytes) {
         int shard = Write.shardOf(
                 Names.nameOf(scope), id, access.metadata.state().shards().size());
-        LongFunction<CompletableFuture<Found>> ask = tail -> replicas.any(
-                access.metadata.state().layout().replicasOf(shard),
-                again -> new GetDocument(shard, tail, scope, id, mostBytes));
+        LongFunction<CompletableFuture<Found>> ask =
+                tail -> replicas.anyOf(shard, again -> new GetDocument(shard, tail, scope, id, mostBytes));
         return access.persist(() -> tailOf(shard, id, ask))
                 .thenCompose(tail -> tail.early() == null
                         ? ask.apply(tail.position())

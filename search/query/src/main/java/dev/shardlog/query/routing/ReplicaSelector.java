@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
@@ -115,8 +116,19 @@ public final class ReplicaSelector {
 
     /** The best first. */
     public List<String> byLoad(List<String> replicas) {
+        return byLoad(replicas, access.metadata.state().zoneOf(access.node));
+    }
+
+    /** For a request that needs a shard's latest writes. Where other zones read those from the bucket, the writer's has them first. */
+    public <R> CompletableFuture<R> anyOf(int shard, Question<R> question) {
         ClusterState state = access.metadata.state();
-        String zone = state.zoneOf(access.node);
+        Member writer = Economy.isReadFromBucket(state, shard) ? state.ownerOf(shard) : null;
+        String zone = writer == null ? state.zoneOf(access.node) : writer.zone();
+        return inOrder(state.layout(), byLoad(state.layout().replicasOf(shard), zone), question);
+    }
+
+    private List<String> byLoad(List<String> replicas, String zone) {
+        ClusterState state = access.metadata.state();
         long nowNs = loop.nowNs();
         List<Candidate> all = new ArrayList<>(replicas.size());
         for (String name : replicas) {

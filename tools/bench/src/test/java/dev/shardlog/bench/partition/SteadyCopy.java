@@ -91,8 +91,8 @@ final class SteadyCopy {
 
         this.costs = costs;
         this.refreshNs = tuning.refreshPeriod().toNanos();
-        this.state = mapped.apply(
-                new SettingsCommand.Configure(null, null, null, null, changes, null, null, null, null, null, null));
+        this.state = mapped.apply(new SettingsCommand.Configure(
+                null, null, null, null, changes, null, null, null, null, null, null, null));
         this.mapping = mappings.find(mapped, SteadyFeed.INDEX);
         this.store = IndexStore.open(
                 folder,
