@@ -55,6 +55,9 @@ final class FieldSize {
     /** Null where only the postings tell: for a keyword with no column, and the long texts that release 0.3.0 indexed. */
     private static @Nullable PackedLongValues storedLengths(LeafReader segment, String field, Terms terms)
             throws IOException {
+        if (segment.getNormValues(field) == null && segment.getSortedSetDocValues(field) == null) {
+            return null;
+        }
         Lengths stored = lengthsIn(segment, field);
         PackedLongValues.Builder packed = PackedLongValues.packedBuilder(PackedInts.COMPACT);
         long words = 0;
