@@ -42,6 +42,8 @@ The last run was twice as slow in messages that no change touches too, since the
 
 ## Which gateway
 
+The limits of 600 reads and 16 unanswered have since been [replaced](gateway-cost.md).
+
 | Rule | Result |
 |---|---|
 | Spill to the next node at 8 unanswered reads | Committed, and replaced. A slow cluster has many unanswered, so reads scattered just when compiling hurt most: the overloaded run above gained almost nothing |
