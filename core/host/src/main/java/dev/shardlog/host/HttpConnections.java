@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -155,7 +156,11 @@ public final class HttpConnections implements AutoCloseable {
             channel = context.channel();
             context.pipeline()
                     .addBefore(context.name(), null, new IdleStateHandler(0, 0, IDLE_SECONDS))
-                    .addBefore(context.name(), null, new HttpClientCodec())
+                    .addBefore(
+                            context.name(),
+                            null,
+                            new HttpClientCodec(
+                                    new HttpDecoderConfig().setMaxChunkSize(Sockets.READ_BYTES), false, false))
                     .addBefore(context.name(), null, new HttpObjectAggregator(Integer.MAX_VALUE));
         }
 

@@ -72,6 +72,9 @@ public final class WriteRules {
     }
 
     public static void checkIndex(String index) {
+        if (isPlainIndexName(index)) {
+            return;
+        }
         if (!INDEX_NAME.matcher(index).matches()
                 || FORBIDDEN_IN_INDEX.matcher(index).find()
                 || index.getBytes(UTF_8).length > Limits.INDEX_NAME_BYTES) {
@@ -81,6 +84,16 @@ public final class WriteRules {
                             + " \\/*?\"<>|,#:")
                     .as("invalid_index_name_exception");
         }
+    }
+
+    /** Nearly every name is a letter and then letters, digits, dots and dashes, which needs no pattern to tell. */
+    private static boolean isPlainIndexName(String index) {
+        boolean plain = !index.isEmpty() && index.length() <= Limits.INDEX_NAME_BYTES;
+        for (int at = 0; plain && at < index.length(); at++) {
+            char c = index.charAt(at);
+            plain = (c >= 'a' && c <= 'z') || (at > 0 && ((c >= '0' && c <= '9') || c == '-' || c == '_' || c == '.'));
+        }
+        return plain;
     }
 
     public static void checkId(String id) {

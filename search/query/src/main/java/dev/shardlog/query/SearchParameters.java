@@ -139,6 +139,11 @@ public record SearchParameters(Map<String, String> values, String token, boolean
                 });
     }
 
+    /** Whether {@link #resolve} gives just the indexes that the list names. */
+    boolean resolvesPlainly() {
+        return !values.containsKey("ignore_unavailable") && !values.containsKey("allow_no_indices");
+    }
+
     /** Without those that stand for members of the body. */
     SearchParameters forReply() {
         return only(FOR_ANY_SEARCH);

@@ -374,11 +374,15 @@ public final class Searching {
                 ClusterState state = dated.state();
                 guessesHold = Scatter.isAlike(known, state);
                 boolean alike = guessesHold;
-                CompletableFuture<Found> answer = resolve(state)
-                        .thenCompose(indexes ->
-                                alike && guess != null && guess.indexes().equals(indexes)
-                                        ? guess.found()
-                                        : find(state, indexes));
+                CompletableFuture<Found> answer =
+                        guess != null && state.version() == known.version() && parameters.resolvesPlainly()
+                                ? guess.found()
+                                : resolve(state)
+                                        .thenCompose(indexes -> alike
+                                                        && guess != null
+                                                        && guess.indexes().equals(indexes)
+                                                ? guess.found()
+                                                : find(state, indexes));
                 return answer.thenApply(found -> {
                     found.caller().lagMillis().accumulate(dated.ageMillis());
                     return new Result(state, found.request(), found.caller(), found.rounds(), work);

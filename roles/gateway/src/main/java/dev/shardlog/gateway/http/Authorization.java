@@ -6,19 +6,16 @@ import dev.shardlog.runtime.Failure;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /** Finds a request's token: a bearer token, or a Basic password with any user name. */
 public final class Authorization {
-    private static final Pattern SPACES = Pattern.compile(" +");
-
     private Authorization() {}
 
     public static String token(HttpHeaders headers) {
-        String[] words = SPACES.split(headers.get("Authorization", ""), 2);
+        String[] words = headers.get("Authorization", "").split(" ", 2);
         return switch (words.length == 2 ? words[0].toLowerCase(Locale.ROOT) : "") {
-            case "bearer" -> words[1];
-            case "basic" -> password(words[1]);
+            case "bearer" -> words[1].stripLeading();
+            case "basic" -> password(words[1].stripLeading());
             default -> throw new Failure(Failure.Kind.DENIED, "send a token as 'Authorization: Bearer TOKEN'");
         };
     }

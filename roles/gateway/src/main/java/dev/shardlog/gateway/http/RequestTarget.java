@@ -36,8 +36,21 @@ public record RequestTarget(List<String> path, Map<String, String> query) {
         return new RequestTarget(path, query);
     }
 
+    private static boolean isPlain(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            char c = text.charAt(at);
+            if (c == '%' || c == '+' || c >= 0x80) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** A lenient decoder would turn different malformed ids into the same one. */
     private static String decode(String escaped) {
+        if (isPlain(escaped)) {
+            return escaped;
+        }
         try {
             byte[] bytes = URLDecoder.decode(escaped, ISO_8859_1).getBytes(ISO_8859_1);
             return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

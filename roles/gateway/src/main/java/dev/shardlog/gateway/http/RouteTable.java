@@ -59,7 +59,8 @@ public final class RouteTable {
         /** Takes a path with as many parts as its own. */
         boolean fits(List<String> requested) {
             boolean fits = true;
-            for (int i = 0; fits && i < parts.size(); i++) {
+            // Most routes begin alike.
+            for (int i = parts.size() - 1; fits && i >= 0; i--) {
                 fits = fits(parts.get(i), requested.get(i));
             }
             return fits;

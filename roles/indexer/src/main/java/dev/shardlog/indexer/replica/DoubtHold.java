@@ -53,6 +53,9 @@ public final class DoubtHold {
 
     /** Gives the replicas, or fails transiently if they hold a document of these indexes. */
     public static CompletableFuture<List<Replica>> passAll(List<Replica> replicas, List<String> scopes) {
+        if (replicas.isEmpty() || !replicas.getFirst().rejections().hold().isOn()) {
+            return CompletableFuture.completedFuture(replicas);
+        }
         Predicate<Rejection> isAsked =
                 doubt -> scopes.stream().map(Names::nameOf).anyMatch(doubt.index()::equals);
         return Futures.all(replicas.stream()

@@ -116,7 +116,11 @@ public final class FieldMemory {
     }
 
     private long sum(ToLongFunction<Share> ofOne) {
-        return shares.stream().mapToLong(ofOne).sum();
+        long sum = 0;
+        for (Share share : shares) {
+            sum += ofOne.applyAsLong(share);
+        }
+        return sum;
     }
 
     /** Whether or not the segments are searched. */

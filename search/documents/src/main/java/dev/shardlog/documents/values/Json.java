@@ -89,7 +89,9 @@ public final class Json {
     }
 
     public static List<String> scalars(String what, JsonNode json) {
-        return elements(json).stream().map(element -> scalar(what, element)).toList();
+        return json.isMissingNode()
+                ? List.of()
+                : elements(json).stream().map(element -> scalar(what, element)).toList();
     }
 
     public static Map.Entry<String, JsonNode> onlyMember(String what, JsonNode json) {
@@ -117,7 +119,16 @@ public final class Json {
 
     /** For a tree that is read again: its decimals keep their spelling, which a query may take as text. */
     public static byte[] writeAsSpelled(JsonNode json) {
-        return write(withRawDecimals(json));
+        return write(hasSpelledDecimals(json) ? withRawDecimals(json) : json);
+    }
+
+    private static boolean hasSpelledDecimals(JsonNode json) {
+        for (JsonNode inner : json) {
+            if (hasSpelledDecimals(inner)) {
+                return true;
+            }
+        }
+        return SpellingNodes.hasOwnSpelling(json);
     }
 
     private static JsonNode withRawDecimals(JsonNode json) {
@@ -161,7 +172,11 @@ public final class Json {
         if (!parent.has(name)) {
             return otherwise;
         }
-        String text = term(name, parent.get(name));
+        JsonNode json = parent.get(name);
+        if (json.isInt() && json.intValue() >= 0) {
+            return json.intValue();
+        }
+        String text = term(name, json);
         if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
             throw Failure.invalid("[" + name + "] must be a whole number from 0 up, not [" + text + "]");
         }
