@@ -42,10 +42,14 @@ final class ReplicaMover {
         waits.beginRound(state, nowNs);
         Fleet fleet = Fleet.of(state, waits);
         boolean overdue = deadline.hasPassed(layout, waits, nowNs);
-        Optional<Command> save = waits.save(state);
-        if (save.isPresent()) {
-            return save;
-        }
+        return waits.hasStopped()
+                ? waits.save(state)
+                : decide(state, conditions, fleet, overdue, nowNs).or(() -> waits.save(state));
+    }
+
+    private Optional<Command> decide(
+            ClusterState state, Map<String, Condition> conditions, Fleet fleet, boolean overdue, long nowNs) {
+        Layout layout = state.layout();
         if (layout.isEmpty() || fleet.isAllDown() || fleet.awaitsAddresses(layout)) {
             return Optional.empty();
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -11,13 +12,35 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Times long waits across coordinators. Each whole minute is stored, and the next coordinator counts on from there, so no
+ * Times long waits across coordinators. Each quarter of a minute is stored, and the next coordinator counts on from there, so no
  * wall clock takes part. A stopwatch runs for as long as it is read in every round.
  */
 final class Stopwatches {
     private static final String KEY = "layout-waits";
 
-    record Minutes(Map<String, Long> byName) {}
+    /** A coordinator that dies loses at most this much of each wait. */
+    private static final long STEP_S = 15;
+
+    /**
+     * @param byName whole minutes
+     * @param secondsByName what each has run beyond those; null in what 0.6.0 and earlier stored
+     */
+    record Minutes(Map<String, Long> byName, @Nullable Map<String, Long> secondsByName) {
+        static Minutes of(Map<String, Long> totalsS) {
+            Map<String, Long> minutes = new TreeMap<>(totalsS);
+            Map<String, Long> seconds = new TreeMap<>(totalsS);
+            minutes.replaceAll((name, totalS) -> totalS / 60);
+            seconds.replaceAll((name, totalS) -> totalS % 60);
+            return new Minutes(minutes, seconds);
+        }
+
+        Map<String, Long> totalsS() {
+            Map<String, Long> totals = new TreeMap<>(byName);
+            totals.replaceAll((name, minutes) ->
+                    60 * minutes + (secondsByName == null ? 0 : secondsByName.getOrDefault(name, 0L)));
+            return totals;
+        }
+    }
 
     private Map<String, Long> earlierStartsNs = Map.of();
     private Map<String, Long> startsNs = Map.of();
@@ -29,7 +52,7 @@ final class Stopwatches {
         Stored value = state.values().get(KEY);
         stored = value == null
                 ? Map.of()
-                : Wire.decode(value.bytes(), Minutes.class).byName();
+                : Wire.decode(value.bytes(), Minutes.class).totalsS();
         earlierStartsNs = startsNs;
         startsNs = new HashMap<>();
         counted = new TreeMap<>();
@@ -39,19 +62,24 @@ final class Stopwatches {
     boolean hasRun(String name, Duration limit) {
         long elapsedNs = Math.max(
                 nowNs - earlierStartsNs.getOrDefault(name, nowNs),
-                Duration.ofMinutes(stored.getOrDefault(name, 0L)).toNanos());
+                Duration.ofSeconds(stored.getOrDefault(name, 0L)).toNanos());
         startsNs.put(name, nowNs - elapsedNs);
-        long minutes = Math.min(Duration.ofNanos(elapsedNs).toMinutes(), limit.toMinutes());
-        if (minutes > 0) {
-            counted.put(name, Math.max(minutes, stored.getOrDefault(name, 0L)));
+        long seconds = Math.min(Duration.ofNanos(elapsedNs).toSeconds() / STEP_S * STEP_S, limit.toSeconds());
+        if (seconds > 0) {
+            counted.put(name, Math.max(seconds, stored.getOrDefault(name, 0L)));
         }
         return elapsedNs >= limit.toNanos();
     }
 
-    /** Empty unless this round has counted another minute, or a stopwatch has stopped. */
+    /** Whether one has stopped, whose stored time must go before it starts again. */
+    boolean hasStopped() {
+        return !counted.keySet().containsAll(stored.keySet());
+    }
+
+    /** Empty unless this round has counted another step, or a stopwatch has stopped. */
     Optional<Command> save(ClusterState state) {
         return counted.equals(stored)
                 ? Optional.empty()
-                : Optional.of(Command.Put.replacing(state, KEY, Wire.encode(new Minutes(counted))));
+                : Optional.of(Command.Put.replacing(state, KEY, Wire.encode(Minutes.of(counted))));
     }
 }
