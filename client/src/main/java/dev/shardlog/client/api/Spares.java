@@ -1,11 +1,14 @@
 package dev.shardlog.client.api;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** The nodes that a client has learnt of from the cluster. They may lie in other zones, so they come after its own. Any thread may call. */
@@ -13,11 +16,16 @@ final class Spares {
     /** Those that do not answer become suspect, so later calls get others. */
     private static final int MOST_FOR_A_CALL = 4;
 
+    private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(1);
+
     private final List<URI> given;
     private final Function<URI, Endpoint> connector;
 
     /** In an order of this client's own. */
     private volatile Map<URI, Endpoint> learnt = Map.of();
+
+    /** Only these are used. A client behind a load balancer may reach none, and must not leave it for them. */
+    private final Set<Endpoint> reached = ConcurrentHashMap.newKeySet();
 
     Spares(List<URI> given, Function<URI, Endpoint> connector) {
         this.given = given;
@@ -38,6 +46,13 @@ final class Spares {
         next.keySet().retainAll(wanted);
         wanted.forEach(url -> next.computeIfAbsent(url, connector));
         learnt = next;
+        reached.retainAll(next.values());
+        next.values().stream().filter(spare -> !reached.contains(spare)).forEach(this::tryOut);
+    }
+
+    private void tryOut(Endpoint spare) {
+        var _ = spare.send(spare.request("GET", "/", Map.of(), new byte[0]), TRIAL_TIMEOUT, true, true, () -> true)
+                .thenRun(() -> reached.add(spare));
     }
 
     /** Puts those that may answer after the client's own that may, and before those that are suspect. */
@@ -47,7 +62,7 @@ final class Spares {
         order.addAll(
                 place,
                 learnt.values().stream()
-                        .filter(Endpoint::usable)
+                        .filter(spare -> reached.contains(spare) && spare.usable())
                         .limit(MOST_FOR_A_CALL)
                         .toList());
         return order;

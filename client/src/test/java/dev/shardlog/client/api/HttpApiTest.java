@@ -100,8 +100,11 @@ class HttpApiTest {
         Node own = new Node(GREEN);
         Node other = new Node(GREEN);
         try (HttpApi api = api(own)) {
+            CompletableFuture<Void> tried = new CompletableFuture<>();
+            other.onRequest = () -> tried.complete(null);
             api.fallBackOn(
                     List.of("", "https://127.0.0.1:" + own.server.port(), "http://127.0.0.1:" + other.server.port()));
+            tried.join();
             for (int i = 0; i < 20; i++) {
                 api.health().join();
             }
@@ -117,6 +120,18 @@ class HttpApiTest {
             while (own.requests.get() == 21) {
                 api.health().join();
             }
+        }
+    }
+
+    @Test
+    void staysWithAStalledNodeIfNoOtherHasEverAnswered() {
+        Node own = new Node(null);
+        Node unreachable = new Node(null);
+        try (HttpApi api = api(own)) {
+            api.fallBackOn(List.of("http://127.0.0.1:" + unreachable.server.port()));
+            loop.schedule(Duration.ofSeconds(2), () -> own.late.complete(GREEN));
+            assertThat(api.health().join().status()).isEqualTo(Health.Color.GREEN);
+            assertThat(unreachable.requests).hasValue(0);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times long waits across coordinators. Each quarter of a minute is stored, and the next coordinator counts on from there, so no
