@@ -23,7 +23,7 @@ public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> clos
         return blocks.length == 0 && closed.isEmpty();
     }
 
-    /** Every block is synced, except that nothing is promised for the {@code sealed} segments. */
+    /** Every block is synced, except that nothing is promised for the {@code sealed} segments. An early part says so before their receipts are. */
     @Compact
     public record Synced(List<SegmentId> sealed) {}
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import java.util.function.Consumer;
 import dev.shardlog.broker.store.BlockStore;
 import dev.shardlog.broker.store.ReceiptFiles;
 import dev.shardlog.loglet.Block;
@@ -57,8 +58,8 @@ public final class Broker {
     }
 
     private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
-        network.serve(AppendBlocks.class, request -> append(store, receipts, request, false));
-        network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
+        network.serveInParts(AppendBlocks.class, (request, early) -> append(store, receipts, request, false, early));
+        network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true, part -> {}));
         DiskReturn returned = new DiskReturn(loop, registry, presence.name(), receipts::runsSinceEmpty);
         network.serve(SealSegment.class, request -> {
             requireMetadata();
@@ -92,7 +93,7 @@ public final class Broker {
     }
 
     private CompletableFuture<AppendBlocks.Synced> append(
-            BlockStore store, ReceiptFiles receipts, AppendBlocks request, boolean inReserve) {
+            BlockStore store, ReceiptFiles receipts, AppendBlocks request, boolean inReserve, Consumer<AppendBlocks.Synced> early) {
         // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
@@ -123,11 +124,17 @@ public final class Broker {
         }
         request.closed().forEach(gate::seal);
         byte[] joined = kept.size() == blocks.size() ? request.blocks() : Block.join(kept);
+        AppendBlocks.Synced synced = new AppendBlocks.Synced(List.copyOf(sealed));
         loop.when(
                 inReserve
                         ? storeCheckpoint(store, receipts, joined, kept)
-                        : store.write(joined, kept).thenCompose(done -> receipts.add(kept)),
-                done -> answer.complete(new AppendBlocks.Synced(List.copyOf(sealed))),
+                        : store.write(joined, kept).thenCompose(done -> {
+ if (receipts.areSlow()) {
+ early.accept(synced);
+ }
+ return receipts.add(kept);
+ }),
+                done -> answer.complete(synced),
                 answer::completeExceptionally);
         return answer;
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import java.util.ArrayList;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
@@ -43,6 +44,11 @@ final class BrokerLink {
         long sentNs;
         long confirmedNs;
         AppendBlocks.@Nullable Synced answer;
+
+        /** Whether the broker has said early that all of its blocks are synced, and whether their segments have heard that. */
+        boolean isStored;
+
+        boolean isReported;
 
         Delivery(AppendPayload parcel, Loop loop) {
             this.parcel = parcel;
@@ -195,9 +201,25 @@ final class BrokerLink {
                 new AppendBlocks(holder.incarnation(), delivery.parcel.blocks(), delivery.parcel.closed());
         peers.loop()
                 .when(
-                        peers.call(holder.name(), request, timings.brokerPatience()),
+                        peers.call(holder.name(), request, timings.brokerPatience(), part -> stored(delivery, part)),
                         answer -> answered(delivery, sending, answer),
                         failure -> failed(delivery, sending, failure));
+    }
+
+    /** Like answers, these count only in order, and never past a parcel that has met a seal. */
+    private void stored(Delivery delivery, AppendBlocks.Synced part) {
+        delivery.isStored |= part.sealed().isEmpty();
+        List<AppendPayload.Mark> marks = new ArrayList<>();
+        for (Delivery next : uncounted) {
+            if (!next.isStored) {
+                break;
+            }
+            if (!next.isReported) {
+                next.isReported = true;
+                marks.addAll(next.parcel.marks());
+            }
+        }
+        marks.forEach(mark -> mark.appender().stored(this, mark.tail()));
     }
 
     private void failed(Delivery delivery, long sending, Failure failure) {

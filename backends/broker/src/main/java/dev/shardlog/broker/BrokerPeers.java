@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import java.util.function.Consumer;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
@@ -81,9 +82,13 @@ final class BrokerPeers {
     }
 
     <R> CompletableFuture<R> call(String name, Request<R> request, Duration timeout) {
+        return call(name, request, timeout, part -> {});
+    }
+
+    <R> CompletableFuture<R> call(String name, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
         Server server = find(name);
         if (server != null && server.liveness() != Liveness.LOST) {
-            return network.call(server.address(), request, timeout);
+            return network.call(server.address(), request, timeout, earlyParts);
         }
         CompletableFuture<R> refused = new CompletableFuture<>();
         loop.execute(() -> refused.completeExceptionally(Failure.retryable(name + " is lost, or not known here yet")));

@@ -24,6 +24,8 @@ final class QuorumAppender implements Loglet.Appender {
     private final @Nullable BrokerLink[] links;
 
     private final long[] tails;
+    private final long[] storedTails = new long[Placements.COPIES];
+    private long stored;
     private long next;
     private long durable;
     private boolean closed;
@@ -116,10 +118,24 @@ final class QuorumAppender implements Loglet.Appender {
         int index = indexOf(link);
         if (index >= 0 && !silent) {
             tails[index] = tail;
+            storedTails[index] = Math.max(storedTails[index], tail);
             long median = median(tails[0], tails[1], tails[2]);
             if (median > durable) {
                 durable = median;
                 listener.durable(median);
+            }
+        }
+    }
+
+    /** The broker has synced the blocks, and is syncing their receipts. */
+    void stored(BrokerLink link, long tail) {
+        int index = indexOf(link);
+        if (index >= 0 && !silent) {
+            storedTails[index] = tail;
+            long median = median(storedTails[0], storedTails[1], storedTails[2]);
+            if (median > Math.max(stored, durable)) {
+                stored = median;
+                listener.stored(median);
             }
         }
     }

@@ -8,7 +8,7 @@ public interface LogOwner {
     /** Entries are staged, and {@link ShardLog#flush} should be called soon. */
     void staged(ShardLog log);
 
-    /** All below this position is durable. It is released once the owner has called {@link ShardLog#witnessed}. */
+    /** All below this position is stored. It is released once it is durable, and the owner has called {@link ShardLog#witnessed}. */
     void needsWitness(ShardLog log, long position);
 
     /** Called in order of position, before the batch's writes are acknowledged. */

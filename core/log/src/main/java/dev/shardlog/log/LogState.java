@@ -94,6 +94,11 @@ sealed interface LogState {
         return bridged == null ? inCurrent : Math.min(inCurrent, bridged.durableUntil());
     }
 
+    /** Witnesses may be told of all below this position. That overlaps the backend's last sync, unless a link is under way. */
+    default long storedUntil() {
+        return this instanceof Open(OpenSegment segment) ? segment.storedUntil() : durableUntil();
+    }
+
     /** The extension of a batch that is sent now. */
     default byte[] extension() {
         Link link = link();

@@ -25,6 +25,7 @@ public final class OpenSegment implements Loglet.Listener {
 
     private long appendedLength;
     private long confirmedLength;
+    private long storedLength;
     private long bytes;
     private boolean broken;
     private boolean misled;
@@ -97,6 +98,19 @@ public final class OpenSegment implements Loglet.Listener {
         onProgress.run();
     }
 
+    @Override
+    public void stored(long tail) {
+        if (!misled && tail > confirmedLength && unconfirmed.contains(tail)) {
+            storedLength = tail;
+            onProgress.run();
+        }
+    }
+
+    /** All below this position is durable, or {@linkplain #stored stored}. */
+    long storedUntil() {
+        return abandoned.isEmpty() ? segment.positionAfter(Math.max(confirmedLength, storedLength)) : durableUntil();
+    }
+
     /** The batches that a roll has carried into {@code next} count as durable once they are so there too, or with a later block here. */
     void abandonRollTo(OpenSegment next) {
         require(durableUntil() <= next.segment.start(), "nothing that has counted as durable is withheld");
@@ -153,6 +167,11 @@ public final class OpenSegment implements Loglet.Listener {
 
     boolean hasDurableCheckpoint() {
         return durableLength() >= segment.openingLength();
+    }
+
+    /** The length that holds what is durable, and all below a position. */
+    long lengthWith(long position) {
+        return position > durableUntil() ? segment.offsetOf(position) : durableLength();
     }
 
     long durableUntil() {

@@ -214,13 +214,13 @@ public final class ShardLog {
     }
 
     /**
-     * Ends the open segment at the first position not durable, and carries the rest into a new one. It asks
+     * Ends the open segment at its {@link #safeEnd}, and carries the rest into a new one. It asks
      * nothing of the old backend, so it also backs out of one that is dead.
      */
     public void cut(Destination to) {
         require(canCut(), "one link at a time");
         state.abandonRoll();
-        cutTo(openAfter(current().durableLength(), to));
+        cutTo(openAfter(current().lengthWith(toldWitnesses), to));
     }
 
     /**
@@ -242,7 +242,7 @@ public final class ShardLog {
     public CompletableFuture<?> cutToReserve(Destination at) {
         require(canCut(), "one link at a time");
         OpenSegment old = current();
-        long start = old.durableUntil();
+        long start = safeEnd();
         List<byte[]> opening = opening(start);
         Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
                 .openingWith(opening.size());
@@ -251,7 +251,7 @@ public final class ShardLog {
         opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(origin, piece))));
         int bytes = Block.sizeOf(blocks);
         return reader.storeInReserve(segment, blocks).thenRun(() -> {
-            if (canCut() && current().equals(old) && old.durableUntil() == start) {
+            if (canCut() && current().equals(old) && safeEnd() == start) {
                 state.abandonRoll();
                 OpenSegment next = new OpenSegment(segment, bytes, loop.nowNs());
                 queue.carryPending(next);
@@ -273,19 +273,24 @@ public final class ShardLog {
     }
 
     private void cutTo(OpenSegment next) {
-        long bytes = current().bytes() - queue.pendingBytesFrom(current().durableUntil());
-        bridge(new Link(segment().id(), end(current().durableLength(), bytes), next.segment), next);
+        long bytes = current().bytes() - queue.pendingBytesFrom(safeEnd());
+        bridge(new Link(segment().id(), end(current().lengthWith(toldWitnesses), bytes), next.segment), next);
+    }
+
+    /** What is durable stays where it is. So does what witnesses were told of, since a takeover would wait for it. */
+    private long safeEnd() {
+        return Math.max(current().durableUntil(), toldWitnesses);
     }
 
     private OpenSegment openAfter(long length, Destination to) {
         long start = current().segment.positionAfter(length);
-        return open(to, start, opening(start), segment(), current().durableUntil());
+        return open(to, start, opening(start), segment(), safeEnd());
     }
 
     private void bridge(Link link, OpenSegment next) {
         OpenSegment old = current();
         become(
-                old.durableLength() < link.end().length()
+link.roll() && old.durableLength() < link.end().length()
                         ? new LogState.Rolling(old, link, next)
                         : new LogState.Bridging(old, link, next));
         owner.needsAttention(this);
@@ -398,7 +403,7 @@ public final class ShardLog {
             return;
         }
         queue.release(Math.clamp(witnessed, tail(), state.durableUntil()), onReleased);
-        tellWitnesses(state.durableUntil());
+        tellWitnesses(state.storedUntil());
         if (current.isBroken() || proposal() != null || newCheckpoint() != null) {
             owner.needsAttention(this);
         }
@@ -440,10 +445,7 @@ public final class ShardLog {
 
     /** How long the oldest batch that is not released has been with the backend. */
     public Duration lag() {
-        return queue.pending().isEmpty()
-                ? Duration.ZERO
-                : Duration.of(
-                        clock.now().runningMicros() - queue.pending().getFirst().runningMicros(), ChronoUnit.MICROS);
+        return queue.lag(now);
     }
 
     public ShardClock clock() {

@@ -1,5 +1,8 @@
 package dev.shardlog.log;
 
+import java.util.function.Supplier;
+import java.time.temporal.ChronoUnit;
+import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.protocol.Append.Verdict;
@@ -79,8 +82,11 @@ final class WriteQueue {
         return staged;
     }
 
-    SequencedCollection<Batch> pending() {
-        return pending;
+    /** The age of the oldest pending batch. */
+    Duration lag(Supplier<Now> clock) {
+        return pending.isEmpty()
+                ? Duration.ZERO
+                : Duration.of(clock.get().runningMicros() - pending.getFirst().runningMicros(), ChronoUnit.MICROS);
     }
 
     int stagedBytes() {

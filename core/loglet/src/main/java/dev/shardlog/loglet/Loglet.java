@@ -30,6 +30,12 @@ public interface Loglet {
         /** Everything below {@code tail} is durable, and no {@link #findTail} will ever return less. Tails rise. */
         void durable(long tail);
 
+        /**
+         * Everything below {@code tail} is synced on enough disks, but damage there might not be noticed yet. So witnesses may be told,
+         * and nothing may be released. It is optional, and its tails rise.
+         */
+        default void stored(long tail) {}
+
         /** Nothing more will be confirmed, because the segment is sealed or its holders are gone. Said once. */
         void broken(Failure cause);
     }

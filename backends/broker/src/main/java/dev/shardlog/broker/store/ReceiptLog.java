@@ -56,6 +56,8 @@ final class ReceiptLog {
     private long adds;
     private boolean busy;
     private long unusedId;
+    private long beganNs;
+    private long lastSyncNs;
 
     ReceiptLog(Loop loop, Disk disk, BlockStore store) {
         this.loop = loop;
@@ -91,6 +93,11 @@ final class ReceiptLog {
         };
     }
 
+    /** How long the last commit took. */
+    long lastSyncNs() {
+        return lastSyncNs;
+    }
+
     private void proceed() {
         if (!busy && (turnsDue > 0 || !queue.isEmpty())) {
             commit.request();
@@ -101,6 +108,7 @@ final class ReceiptLog {
         List<Entry> batch = List.copyOf(queue);
         queue.clear();
         busy = true;
+        beganNs = loop.nowNs();
         long keptBytes = turnsDue > 0 ? position : Long.MAX_VALUE;
         if (turnsDue > 0) {
             turnsDue--;
@@ -114,6 +122,7 @@ final class ReceiptLog {
     }
 
     private void finish(Runnable tell) {
+        lastSyncNs = loop.nowNs() - beganNs;
         tell.run();
         busy = false;
         proceed();
