@@ -43,8 +43,6 @@ public final class ReceiptFiles {
     /** They are written afresh after this many syncs even if nothing has changed, which undoes any rot. */
     private static final int REFRESH_EVERY = 15;
 
-    private static final Duration SLOW_SYNC = Duration.ofMillis(1);
-
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_RUNS = 64;
 
@@ -157,7 +155,7 @@ public final class ReceiptFiles {
 
     /** Whether a writer would gain more by hearing of blocks before their receipts than that message costs. See journal/beat.md. */
     public boolean areSlow() {
-        return judged.isDone() && log.lastSyncNs() > SLOW_SYNC.toNanos();
+        return judged.isDone() && log.isDiskSlow();
     }
 
     /** Called when a segment may be open that names an earlier run of this broker. */

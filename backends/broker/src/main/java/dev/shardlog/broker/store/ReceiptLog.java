@@ -35,6 +35,11 @@ final class ReceiptLog {
 
     private static final int RECEIPT_BYTES = 32;
 
+    private static final Duration SLOW_SYNC = Duration.ofMillis(1);
+
+    /** A busy loop makes every commit look slow. One counts if it took this many times as long as it had waited for the loop. */
+    private static final int SLOW_TURNS = 8;
+
     private record Entry(List<Block> blocks, CompletableFuture<Done> synced) {}
 
     private final Loop loop;
@@ -56,8 +61,9 @@ final class ReceiptLog {
     private long adds;
     private boolean busy;
     private long unusedId;
+    private long dueNs;
     private long beganNs;
-    private long lastSyncNs;
+    private boolean isDiskSlow;
 
     ReceiptLog(Loop loop, Disk disk, BlockStore store) {
         this.loop = loop;
@@ -66,6 +72,8 @@ final class ReceiptLog {
         this.worker = loop.worker("receipt-log");
         this.files = NAMES.stream().map(name -> new KeptFile(disk, name)).toList();
         this.commit = new Trigger(loop, Duration.ZERO, this::commit);
+        this.beganNs = loop.nowNs();
+        this.dueNs = beganNs;
         this.unusedId = loop.random().nextLong();
     }
 
@@ -93,13 +101,14 @@ final class ReceiptLog {
         };
     }
 
-    /** How long the last commit took. */
-    long lastSyncNs() {
-        return lastSyncNs;
+    /** Whether the last commit took long because of the disk. */
+    boolean isDiskSlow() {
+        return isDiskSlow;
     }
 
     private void proceed() {
         if (!busy && (turnsDue > 0 || !queue.isEmpty())) {
+            dueNs = dueNs > beganNs ? dueNs : loop.nowNs();
             commit.request();
         }
     }
@@ -122,7 +131,7 @@ final class ReceiptLog {
     }
 
     private void finish(Runnable tell) {
-        lastSyncNs = loop.nowNs() - beganNs;
+        isDiskSlow = loop.nowNs() - beganNs > Math.max(SLOW_SYNC.toNanos(), SLOW_TURNS * (beganNs - dueNs));
         tell.run();
         busy = false;
         proceed();
