@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.cluster.feed.MetadataProtocol.Knock;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -218,6 +219,8 @@ public final class Host {
     void listen() {
         build(this::answerRecoveries);
         build(this::witness);
+        // A refusal would do, but costs both ends more.
+        network.serve(Knock.class, knock -> CompletableFuture.completedFuture(new Knock.Heard()));
         if (node.config().role() == Role.WRITER) {
             build(this::followTokens);
         } else {
