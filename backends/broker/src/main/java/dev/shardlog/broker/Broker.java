@@ -1,6 +1,5 @@
 package dev.shardlog.broker;
 
-import java.util.function.Consumer;
 import dev.shardlog.broker.store.BlockStore;
 import dev.shardlog.broker.store.ReceiptFiles;
 import dev.shardlog.loglet.Block;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The broker service. It has no leader: it stores what writers send, answers for what it holds, and mends itself. */
 public final class Broker {
@@ -93,7 +93,11 @@ public final class Broker {
     }
 
     private CompletableFuture<AppendBlocks.Synced> append(
-            BlockStore store, ReceiptFiles receipts, AppendBlocks request, boolean inReserve, Consumer<AppendBlocks.Synced> early) {
+            BlockStore store,
+            ReceiptFiles receipts,
+            AppendBlocks request,
+            boolean inReserve,
+            Consumer<AppendBlocks.Synced> early) {
         // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
@@ -129,11 +133,11 @@ public final class Broker {
                 inReserve
                         ? storeCheckpoint(store, receipts, joined, kept)
                         : store.write(joined, kept).thenCompose(done -> {
- if (receipts.areSlow()) {
- early.accept(synced);
- }
- return receipts.add(kept);
- }),
+                            if (receipts.areSlow()) {
+                                early.accept(synced);
+                            }
+                            return receipts.add(kept);
+                        }),
                 done -> answer.complete(synced),
                 answer::completeExceptionally);
         return answer;

@@ -1,6 +1,5 @@
 package dev.shardlog.broker;
 
-import java.util.ArrayList;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
@@ -8,6 +7,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;

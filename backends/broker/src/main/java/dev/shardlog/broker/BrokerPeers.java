@@ -1,6 +1,5 @@
 package dev.shardlog.broker;
 
-import java.util.function.Consumer;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
@@ -15,6 +14,7 @@ import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches brokers by name, whichever run of them is alive. */

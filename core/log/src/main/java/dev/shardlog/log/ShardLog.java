@@ -11,7 +11,6 @@ import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -290,7 +289,7 @@ public final class ShardLog {
     private void bridge(Link link, OpenSegment next) {
         OpenSegment old = current();
         become(
-link.roll() && old.durableLength() < link.end().length()
+                link.roll() && old.durableLength() < link.end().length()
                         ? new LogState.Rolling(old, link, next)
                         : new LogState.Bridging(old, link, next));
         owner.needsAttention(this);

@@ -1,17 +1,16 @@
 package dev.shardlog.log;
 
-import java.util.function.Supplier;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SequencedCollection;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A shard's entries on their way to being acknowledged. An entry is <em>staged</em> when it gets its position,

@@ -26,6 +26,7 @@ class ModelTest {
     private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
     private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");
     private static final Path WITNESS = MODEL.resolveSibling("witness.pml");
+    private static final Path OVERLAP = MODEL.resolveSibling("overlap.pml");
     private static final Path LATE_WITNESS = MODEL.resolveSibling("late-witness.pml");
 
     /** The sizes that are searched in full. */
@@ -144,6 +145,19 @@ class ModelTest {
     @ValueSource(strings = {"WITHOUT_COPIES_FIRST", "WITHOUT_SYNC", "WITHOUT_SECOND_WITNESS"})
     void witnessesNeedEachGuard(String definition) throws Exception {
         assertThat(search(WITNESS, definition, "-O0")).contains("assertion violated");
+    }
+
+    @Test
+    void witnessesMayBeToldBeforeTheReceiptsAreSynced() throws Exception {
+        assertThat(search(OVERLAP, "ALL_GUARDS", "-O0"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_BLOCKS_FIRST", "WITHOUT_RECEIPTS", "WITHOUT_CUT_AT_NOTE"})
+    void thatOverlapNeedsEachGuard(String definition) throws Exception {
+        assertThat(search(OVERLAP, definition, "-O0")).contains("assertion violated");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.shardlog.node;
 
-import dev.shardlog.cluster.feed.MetadataProtocol.Knock;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -17,6 +16,7 @@ import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
+import dev.shardlog.cluster.feed.MetadataProtocol.Knock;
 import dev.shardlog.gateway.operate.TokenBook;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;

@@ -43,10 +43,14 @@ class SlowReceiptsTest {
             CompletableFuture<?> sent = call.sendTo("writer-1");
             scene.runMillis(3L * step);
             acknowledged = sent.isDone();
-            long receipted = receipts(cluster).stream().filter(hash -> !before.contains(hash)).count();
+            long receipted = receipts(cluster).stream()
+                    .filter(hash -> !before.contains(hash))
+                    .count();
             boolean noted = cluster.storedBy("metadata-1").ends().of(0) == 2;
             overlapped += noted && receipted < 2 ? 1 : 0;
-            assertThat(!acknowledged || receipted >= 2).as("two brokers have receipts").isTrue();
+            assertThat(!acknowledged || receipted >= 2)
+                    .as("two brokers have receipts")
+                    .isTrue();
 
             StoppedCluster stopped = new StoppedCluster(cluster, cluster.names());
             stopped.wipe("broker-" + (1 + step % 3));
