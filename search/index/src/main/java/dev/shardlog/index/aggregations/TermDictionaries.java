@@ -6,6 +6,9 @@ import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.postings.TermOrder;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the terms of the keywords that are aggregated, alike in all segments, so that a facet counts into one array. A
- * dictionary only grows. When they take too much in all, later searches start new ones. Any thread may call.
+ * dictionary only grows. When they take too much in all, some are given up, and later searches start new ones. Any thread may call.
  */
 public final class TermDictionaries {
     static final int TERM_BYTES = 160;
 
     private volatile long mostBytes;
     private final Map<String, TermDictionary> byField = new ConcurrentHashMap<>();
-    private final AtomicLong bytes = new AtomicLong();
+    private volatile long bytes;
     private final AtomicLong serials = new AtomicLong();
 
     public TermDictionaries(long mostBytes) {
@@ -34,21 +37,52 @@ public final class TermDictionaries {
 
     public void resize(long most) {
         mostBytes = most;
-        count(0);
+        if (bytes > most) {
+            makeRoom();
+        }
     }
 
-    private void count(long more) {
-        if (bytes.addAndGet(more) > mostBytes) {
-            bytes.set(0);
-            byField.clear();
+    private synchronized void count(TermDictionary dictionary, long more) {
+        if (!dictionary.givenUp) {
+            dictionary.ownBytes += more;
+            bytes = bytes + more;
+            makeRoom();
+        }
+    }
+
+    /** All that was derived by a dictionary goes with it. So those that lie idle go first, and then the largest. */
+    private synchronized void makeRoom() {
+        if (bytes <= mostBytes) {
+            return;
+        }
+        record Candidate(String field, TermDictionary dictionary, boolean used) {}
+        List<Candidate> all = new ArrayList<>();
+        byField.forEach((field, dictionary) -> all.add(new Candidate(field, dictionary, dictionary.used)));
+        all.sort(Comparator.comparing(Candidate::used).thenComparingLong(each -> -each.dictionary().ownBytes));
+        for (Candidate each : all) {
+            each.dictionary().used = false;
+            if (bytes > mostBytes - mostBytes / 4) {
+                byField.remove(each.field());
+                each.dictionary().givenUp = true;
+                bytes = bytes - each.dictionary().ownBytes;
+            }
         }
     }
 
     TermDictionary of(String field) {
-        return byField.computeIfAbsent(field, first -> {
-            bytes.addAndGet(TERM_BYTES + 2L * field.length());
-            return new TermDictionary();
-        });
+        TermDictionary known = byField.get(field);
+        TermDictionary dictionary = known != null ? known : start(field);
+        if (!dictionary.used) {
+            dictionary.used = true;
+        }
+        return dictionary;
+    }
+
+    private synchronized TermDictionary start(String field) {
+        TermDictionary dictionary = byField.computeIfAbsent(field, first -> new TermDictionary());
+        dictionary.used = true;
+        count(dictionary, TERM_BYTES + 2L * field.length());
+        return dictionary;
     }
 
     /** Null if it has been given up. */
@@ -72,6 +106,16 @@ public final class TermDictionaries {
         private volatile Key[] keys = new Key[1];
         private volatile long[] prefixes = new long[1];
         private volatile int size;
+        private volatile boolean givenUp;
+
+        /** Whether a search has asked for it since room was last made. */
+        private volatile boolean used;
+
+        private long ownBytes;
+
+        boolean isGivenUp() {
+            return givenUp;
+        }
 
         /** Stands for it in the keys of a cache, without keeping it. */
         long serial() {
@@ -106,7 +150,7 @@ public final class TermDictionaries {
                 return known;
             }
             memory.accept(TERM_BYTES + key.termBytes());
-            count(TERM_BYTES + key.termBytes());
+            count(this, TERM_BYTES + key.termBytes());
             return add(key);
         }
 

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IOConsumer;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermRows implements Derivation.Structure {
     private static final int MOST_SLOTS = 24;
+    private static final int LIKELY_SLOT_BYTES = 3;
 
     /** A facet gets as many slots as leave one document in this many unknown. */
     private static final int FEW_UNKNOWN = 128;
@@ -56,7 +58,7 @@ final class TermRows implements Derivation.Structure {
             for (String field : fields()) {
                 slots += Math.clamp(segment.column(field, true).column().usualMostValues(), 1, MOST_SLOTS);
             }
-            return 3 * slots * segment.maxDoc();
+            return LIKELY_SLOT_BYTES * slots * segment.maxDoc();
         }
 
         List<String> fields() {
@@ -99,18 +101,18 @@ final class TermRows implements Derivation.Structure {
         int[] slots = new int[sources.length];
         int[] bits = new int[sources.length];
         for (int facet = 0; facet < sources.length; facet++) {
-            Census census = new Census();
             Source source = sources[facet];
-            if (source.isWorthNumbering()) {
-                Matches.listAll(maxDoc, (docs, count) -> source.read(docs, count, census));
-            }
+            Census census = source.census(maxDoc);
             // Terms that changes bring need room too.
             long greatest = FIRST + (recipe.live() ? 2L * source.terms() + 64 : census.greatest);
             bits[facet] = Long.SIZE - Long.numberOfLeadingZeros(greatest);
             slots[facet] = bits[facet] > Counts.MOST_PACKED_BITS ? 0 : census.slots(maxDoc);
         }
         RowLayout wanted = new RowLayout(slots, bits);
-        boolean fits = (long) wanted.rowBytes * maxDoc < ArrayUtil.MAX_ARRAY_LENGTH - Long.BYTES;
+        long bytes = (long) wanted.rowBytes * maxDoc;
+        // Its likely size was only a guess.
+        boolean fits = bytes < ArrayUtil.MAX_ARRAY_LENGTH - Long.BYTES
+                && newest.hasRoomFor(recipe, bytes - (long) LIKELY_SLOT_BYTES * sources.length * maxDoc);
         this.layout = fits ? wanted : new RowLayout(new int[slots.length], bits);
         this.rows = new byte[layout.rowBytes * maxDoc + Long.BYTES];
         Matches.listAll(maxDoc, (docs, count) -> write(sources, docs, count));
@@ -140,15 +142,19 @@ final class TermRows implements Derivation.Structure {
         }
     }
 
+    private static final class GivenUp extends RuntimeException {}
+
     /** Reads the numbers that one facet's terms have in its dictionary. */
     private final class Source {
+        private final SearchedSegment newest;
+        private final @Nullable Key missing;
         private final FieldReader values;
         private final Column column;
 
         /** Null once it has been given up, and then no new search asks for these rows. */
         private final TermDictionaries.@Nullable TermDictionary dictionary;
 
-        private final Grouping.@Nullable Grouper grouper;
+        private Grouping.@Nullable Grouper grouper;
 
         Source(SearchedSegment newest, Facet facet) throws IOException {
             this.values = FieldReader.of(
@@ -156,27 +162,47 @@ final class TermRows implements Derivation.Structure {
             this.column = values.column().column();
             this.dictionary =
                     recipe.dictionaries().find(Schema.scoped(recipe.index(), facet.path()), facet.dictionary());
-            this.grouper = dictionary == null
-                    ? null
-                    : new TermGrouping(dictionary, facet.missing(), bytes -> {}).open(newest, values::column);
+            this.newest = newest;
+            this.missing = facet.missing();
         }
 
-        boolean isWorthNumbering() {
-            return dictionary != null && recipe.dictionaries().mayHold(column.termCount());
+        /** No search pays for the terms that it adds, so it adds them only while the dictionary is counted. */
+        private Grouping.Grouper grouper(TermDictionaries.TermDictionary kept) throws IOException {
+            if (grouper == null) {
+                LongConsumer memory = bytes -> {
+                    if (kept.isGivenUp()) {
+                        throw new GivenUp();
+                    }
+                };
+                grouper = new TermGrouping(kept, missing, memory).open(newest, values::column);
+            }
+            return grouper;
+        }
+
+        /** An empty one if its terms are too many to number. */
+        Census census(int maxDoc) throws IOException {
+            Census census = new Census();
+            boolean[] whole = {recipe.dictionaries().mayHold(column.termCount())};
+            Matches.listAll(maxDoc, (docs, count) -> whole[0] = whole[0] && read(docs, count, census));
+            return whole[0] ? census : new Census();
         }
 
         int terms() {
             return dictionary == null ? 0 : dictionary.size();
         }
 
-        /** Returns false, having given nothing, if the terms have no numbers any more. */
+        /** Returns false if the terms have no numbers any more. */
         boolean read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
-            Grouping.Grouper known = grouper;
-            if (known == null) {
+            if (dictionary == null) {
                 return false;
             }
-            values.read(docs, count, batch -> batches.accept(known.group(recipe.live() ? real(batch) : batch)));
-            return true;
+            try {
+                Grouping.Grouper known = grouper(dictionary);
+                values.read(docs, count, batch -> batches.accept(known.group(recipe.live() ? real(batch) : batch)));
+                return true;
+            } catch (GivenUp stopped) {
+                return false;
+            }
         }
 
         /** A document that is changing just now may seem to have terms that there are not. */

@@ -159,6 +159,11 @@ public final class SearchedSegment {
         return value.equals(cache.peek(slot, key));
     }
 
+    /** Whether the cache would keep so many more bytes of a structure. */
+    public boolean hasRoomFor(Derivation<?> derivation, long bytes) {
+        return cache.hasRoomFor(derivation, bytes);
+    }
+
     /** Counts a {@linkplain #cached cached} value at another size, if it is still there. */
     public void recount(Object key, Object value, long bytes) {
         cache.recount(slot, key, value, bytes);
