@@ -177,6 +177,11 @@ public final class Applier {
             lastTurns[work.slot()] = ++turns;
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
                 if (frontierOf(work.slot()) > positions[work.slot()]) {
+                    if (overtakes) {
+                        // This gap begins at the frontier. Going back shows whether one takes in earlier writes too.
+                        waiting = true;
+                        continue;
+                    }
                     throw new IOException("the log may have lost writes that were applied before their turn");
                 }
                 effects.of(notes.get(work.slot())).crossGap(work.slice().next());

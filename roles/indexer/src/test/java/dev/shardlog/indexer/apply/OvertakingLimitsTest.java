@@ -104,6 +104,19 @@ class OvertakingLimitsTest {
     }
 
     @Test
+    void aGapBeyondASkippedWriteIsCrossedInItsTurn() throws IOException {
+        LogSource.Slice writes = sliceOf(List.of(WAITING, Write.upsert("shop", "early", "{}")));
+        LogSource.Slice gap = new LogSource.Slice(100, List::of, 0, 0, true);
+        apply(true, writes);
+        assertThat(apply(true, gap).standing().frontier().applied()).containsExactly(2);
+
+        rig.commit(apply(false, writes).proposal());
+        apply(false, writes);
+        assertThat(apply(false, gap).positions()).containsExactly(100);
+        assertThat(store.documents().find("events", "1")).isNotNull();
+    }
+
+    @Test
     void aReplicaThatHasAppliedAWriteOfAGapDoesNotCrossIt() throws IOException {
         apply(true, sliceOf(List.of(WAITING, Write.upsert("shop", "lost", "{}"))));
 
