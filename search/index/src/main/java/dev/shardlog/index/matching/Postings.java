@@ -93,8 +93,15 @@ public final class Postings {
 
     /** The term that they are at. */
     static Postings load(TermsEnum terms, int maxDoc, @Nullable Norms norms) throws IOException {
-        int[] listed = new int[terms.docFreq()];
-        boolean repeats = terms.totalTermFreq() > listed.length;
+        int count = terms.docFreq();
+        boolean repeats = terms.totalTermFreq() > count;
+        if (!repeats && norms == null && !isListed(count, maxDoc)) {
+            FixedBitSet bits = new FixedBitSet(maxDoc);
+            bits.or(terms.postings(null, PostingsEnum.NONE));
+            return new Postings(new DocSet.Marked(bits, count), NO_KINDS, NO_NUMBERS, NO_NUMBERS);
+        }
+
+        int[] listed = new int[count];
         char[] kinds = repeats || norms != null ? new char[listed.length] : NO_KINDS;
         IntArrayList highPlaces = new IntArrayList(0);
         IntArrayList highFrequencies = new IntArrayList(0);

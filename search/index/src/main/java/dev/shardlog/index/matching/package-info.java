@@ -5,5 +5,8 @@
  * {@code Window} of documents among them. Terms come from decoded {@code Postings}, and values from columns, both kept in
  * the {@code SegmentCache}. Any other query is left to Lucene, by a {@code LuceneClause}. {@code MaxScoreFilter} rules out the
  * matches that cannot reach a score, without scoring them.
+ *
+ * <p>What searches repeat earns a {@code Derivation}: {@code FlatPostings} for a short field, and a {@code Summary} of nested objects,
+ * which spares their {@code Join}.
  */
 package dev.shardlog.index.matching;
