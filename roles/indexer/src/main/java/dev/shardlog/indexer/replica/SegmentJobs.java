@@ -97,6 +97,10 @@ public final class SegmentJobs {
     private boolean due;
     private boolean awaited;
     private boolean planning;
+
+    /** Those of a merge that was withdrawn for what it held. The one that takes its place goes on from them. */
+    private int withdrawnRefusals;
+
     private boolean closed;
 
     SegmentJobs(
@@ -277,8 +281,10 @@ public final class SegmentJobs {
         int merges = fields.hasWaitingMerge() ? 0 : around.fields().isCramped() ? 1 : most;
         replica.onApplyWorker(() -> applier.whole(() -> dueMerges(most, merges, compacting, largest, early)), jobs -> {
             planning = false;
+            int refusals = withdrawnRefusals;
+            withdrawnRefusals = 0;
             for (Due next : jobs) {
-                merge(next, idleMergeWorkers.pop(), 0);
+                merge(next, idleMergeWorkers.pop(), refusals);
             }
         });
     }
@@ -293,7 +299,13 @@ public final class SegmentJobs {
             withdraw(job, worker);
             return;
         }
-        if (!fields.beginMerge(job, due.viewed(), refusals < PATIENT_REFUSALS / 3)) {
+        boolean patient = refusals < PATIENT_REFUSALS / 3;
+        if (!fields.beginMerge(job, due.viewed(), patient)) {
+            if (!patient && fields.dropIfStale(job)) {
+                withdrawnRefusals = refusals;
+                withdraw(job, worker);
+                return;
+            }
             int inARow = around.fields().isMerging() ? 0 : refusals + 1;
             around.loop().schedule(ROOM_RETRY, () -> merge(due, worker, inARow));
             return;

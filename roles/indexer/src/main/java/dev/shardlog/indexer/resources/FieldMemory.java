@@ -7,10 +7,10 @@ import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.index.store.Width;
 import dev.shardlog.runtime.HeapPlan;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -326,12 +326,10 @@ public final class FieldMemory {
             long lasting = lastingBytes();
             long bytes = bytesOfMerge(job);
             long busy = heldBytes() - lasting + sum(share -> share.reservedBytes + share.mergingBytes);
-            long stuck = patient ? 0 : sum(Share::bytesHeldByWaitingMerges);
-            boolean fits =
-                    busy - stuck + bytes <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / NARROWER
-                            && (!patient
-                                    || bytes <= mergeBytes / NARROWER
-                                    || lasting + lateMappingBytes() + busy + bytes <= segmentBytes + mergeBytes);
+            boolean fits = busy + bytes <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / NARROWER
+                    && (!patient
+                            || bytes <= mergeBytes / NARROWER
+                            || lasting + lateMappingBytes() + busy + bytes <= segmentBytes + mergeBytes);
             if (fits) {
                 waitingMerges.remove(job);
             }
@@ -353,13 +351,14 @@ public final class FieldMemory {
             return !waitingMerges.isEmpty();
         }
 
-        /** Those of segments that have left the store. No waiting frees them. */
-        private long bytesHeldByWaitingMerges() {
-            Map<String, IndexStore.Size> left = new HashMap<>();
-            waitingMerges.values().forEach(left::putAll);
-            left.keySet().removeAll(store.segmentSizes().keySet());
-            return BYTES_IN_SEGMENT
-                    * left.values().stream().mapToLong(IndexStore.Size::fields).sum();
+        /** Forgets a merge that has not begun, if it holds segments that have left the store. No waiting frees those. */
+        public boolean dropIfStale(SegmentJob merge) {
+            Set<String> viewed = waitingMerges.getOrDefault(merge, Map.of()).keySet();
+            boolean stale = !store.segmentSizes().keySet().containsAll(viewed);
+            if (stale) {
+                waitingMerges.remove(merge);
+            }
+            return stale;
         }
 
         public void endMerge(SegmentJob job) {
