@@ -145,6 +145,9 @@ public final class Roster {
         List<String> others = draft.settings.expected(role);
         switch (role) {
             case METADATA -> {
+                if (member != null && member.up() && draft.replaysOldLog()) {
+                    throw Failure.conflict(name + " is running");
+                }
                 if (others.size() < LEAST_MEMBERS && !draft.replaysOldLog()) {
                     throw Failure.conflict("the metadata store needs " + LEAST_MEMBERS
                             + " members; add another first, or start " + name + " again with an empty disk");

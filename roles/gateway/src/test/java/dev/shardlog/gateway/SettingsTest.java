@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.loglet.Registry.Liveness;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 final class SettingsTest {
+    private static final int NOW = Release.CURRENT.format();
+
     private final Served served = new Served(0, Gateway.LIMITS);
 
     @AfterEach
@@ -25,7 +28,7 @@ final class SettingsTest {
         return served.send("PUT", "/_log/settings", body);
     }
 
-    /** Every node but these joins again, with a release that knows format 5. */
+    /** Every node but these joins again, with a release that knows the next format. */
     private void upgradeAllBut(String... names) {
         served.change(cluster -> {
             cluster.state.settings().expected().forEach((name, role) -> {
@@ -33,7 +36,7 @@ final class SettingsTest {
                     cluster.join(name, role);
                 }
                 Member old = requireNonNull(cluster.state.members().get(name));
-                int format = List.of(names).contains(name) ? 4 : 5;
+                int format = List.of(names).contains(name) ? NOW : NOW + 1;
                 cluster.apply(new MemberCommand.Join(
                         new Member(
                                 name,
@@ -90,12 +93,12 @@ final class SettingsTest {
                                 "zone_reads",
                                 "bucket",
                                 "format",
-                                "4",
+                                String.valueOf(NOW),
                                 "object_log",
                                 "fast",
                                 "retention",
                                 "1s"),
-                        4,
+                        NOW,
                         List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
@@ -111,7 +114,7 @@ final class SettingsTest {
                         "zone_reads",
                         "bucket",
                         "format",
-                        "4",
+                        String.valueOf(NOW),
                         "object_log",
                         "fast",
                         "retention",
@@ -136,8 +139,9 @@ final class SettingsTest {
     void theLatestFormatWaitsForEveryNode() {
         upgradeAllBut("writer-1");
         assertThat(served.api.settings().join().behind()).containsExactly("writer-1");
-        set("{'format': 'latest'}").isRefusal(409, "format 5 is not known to writer-1");
+        set("{'format': 'latest'}").isRefusal(409, "format " + (NOW + 1) + " is not known to writer-1");
         upgradeAllBut();
-        assertThat(served.api.set(Map.of("format", "latest")).join().settings()).containsEntry("format", "5");
+        assertThat(served.api.set(Map.of("format", "latest")).join().settings())
+                .containsEntry("format", String.valueOf(NOW + 1));
     }
 }
