@@ -67,7 +67,7 @@ Indexers do not parse a query again, unless it needs an analyser or their mappin
 When the leader took over 0.2 s, every get and search raced it against all writers and indexers, the brokers and the bucket. A leader is mostly slow because the cores are full.
 In the overloaded runs the listings of the bucket alone took about a sixth of all processor time, which kept it slow.
 Callers now share one read, with one timer, until a question leaves. The nodes are asked ten times a second until they have once been quicker than the leader.
-A get asks twice, for its name and its tail, and so never counted as a lone caller, who is spared the gap of 2 ms. It now does.
+A get asks twice, for its name and its tail, and so never counted as a lone caller, who is spared the gap of 2 ms. It now does: a lone get's median went from 2.1, 2.1 and 2.1 ms to 0.5, 0.6 and 0.9.
 
 Not built: a follower's request would prove the leader's term to one of three members, and spare the round of Raft. With few gateways there are few rounds to spare.
 
@@ -87,4 +87,24 @@ A written shard moves only when the balancer would move one anyway, so an existi
 
 What it costs: a slow writer now holds back half of one partition, and not a sixth of each. A replica that catches up draws on two writers' caches.
 
+This and the gets' change were timed together, in turn, with three writers, 25,000 writes and 350 queries a second, four fifths of them gets. That is half the scenario's writes for each shard.
+
+| | Polls a second | Indexers' loops, ms a second | Applying | Writers' loops |
+|---|---|---|---|---|
+| Neither | 511, 622, 575 | 233, 234, 244 | 203, 205, 208 | 319, 318, 332 |
+| Both | 384, 413, 447 | 210, 224, 226 | 194, 203, 202 | 307, 326, 329 |
+
+So a quarter of the polls went, and 7% of the loops' time. That is less than the arithmetic, since a poll of a writer with no news waits there. Timed apart, one run each, neither rose above the noise.
+
 Not built: a stream in place of polls, which would save the requests and no answer; and a slower pace, since prices must show within 50 ms.
+
+## Trimming
+
+Patterns for index names, counts and the token's header, a copy of the query's tree, and a second lookup of the indexes were together about 4% of a gateway's samples. They are gone, and the gain is below the noise here.
+
+## The whole cluster
+
+On 32 quiet cores, with the client's change, the shared reads, the gets and the compiler's limit, and with much other work, `storefront-half.json`'s gateways took 1.75 cores in place of 2.6. **The budget is 0.9.**
+The indexers' loops rose from 1.35 to 1.65, against a budget of 0.7, while failed queries fell from 9 to 22% to under 3%. `Homes` and the trimming came after those runs.
+
+No one part of those loops is large. Encoding answers is the largest, at a fifth of the Java samples. It could move to the worker that has the hits in its cache.

@@ -268,6 +268,18 @@ class HttpApiTest {
     }
 
     @Test
+    void aConsumerAtTheTailKeepsToOneWriter() {
+        Reply gone = refusing(new Failure(Failure.Kind.GONE, "cleaned up"));
+        Node[] nodes = Stream.generate(() -> new Node(gone)).limit(4).toArray(Node[]::new);
+        try (HttpApi api = api(nodes)) {
+            for (int i = 0; i < 100; i++) {
+                assertFails(api.read(0, 0, 1, Duration.ZERO), Failure.Kind.GONE, "cleaned up");
+            }
+        }
+        assertThat(nodes).anyMatch(node -> node.requests.get() > 50);
+    }
+
+    @Test
     void doesNotRepeatAnArbitraryRequestThatMayHaveArrived() {
         Node other = new Node(GREEN);
         try (HttpApi api = api(new Node(null), other)) {
