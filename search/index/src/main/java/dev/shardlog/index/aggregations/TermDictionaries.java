@@ -168,9 +168,12 @@ public final class TermDictionaries {
             });
         }
 
-        /** For each of a segment's own terms, 0 until it is first met, and then its number here plus 1. */
+        /**
+         * For each of a segment's own terms, 0 until it is first met, and then its number here plus 1. The place after those is 1
+         * once all have been looked up.
+         */
         AtomicIntegerArray idsIn(SearchedSegment segment, int builtTerms) throws IOException {
-            return segment.cached(numbering, () -> new AtomicIntegerArray(builtTerms), known -> 4L * known.length());
+            return segment.cached(numbering, () -> new AtomicIntegerArray(builtTerms + 1), known -> 4L * known.length());
         }
     }
 }

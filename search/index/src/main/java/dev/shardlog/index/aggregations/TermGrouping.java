@@ -21,6 +21,9 @@ record TermGrouping(
         TermDictionaries.TermDictionary dictionary,
         @Nullable Key missing,
         LongConsumer memory) implements Grouping {
+    /** Seeking a term unpacks its whole block. So once a search has missed one in this many, it reads them all in order. */
+    private static final int TERMS_PER_SEEK = 32;
+
     @Override
     public Grouper open(SearchedSegment segment, IOSupplier<ColumnReader> column) throws IOException {
         ColumnReader terms = column.get();
@@ -28,6 +31,7 @@ record TermGrouping(
         AtomicIntegerArray built = dictionary.idsIn(segment, builtTerms);
         IntIntHashMap others = new IntIntHashMap();
         int missingId = missing == null ? -1 : dictionary.idOf(missing, memory);
+        int[] misses = {0};
         return entries -> {
             long[] values = entries.values;
             int unknown = 0;
@@ -41,6 +45,9 @@ record TermGrouping(
             for (int i = 0; unknown < 0 && i < entries.size; i++) {
                 if (values[i] < 0) {
                     int number = (int) (-2 - values[i]);
+                    if (++misses[0] == 1 + builtTerms / TERMS_PER_SEEK && built.getAndSet(builtTerms, 1) == 0) {
+                        findAll(terms, built);
+                    }
                     values[i] = number == FieldReader.NO_TERM ? missingId : learn(terms, number, built, others);
                 }
             }
@@ -50,14 +57,29 @@ record TermGrouping(
         };
     }
 
+    /** Notes those of a segment's terms that the dictionary has. */
+    private void findAll(ColumnReader terms, AtomicIntegerArray built) throws IOException {
+        for (int number = 0; number < terms.column().builtTerms(); number++) {
+            int id = built.get(number) > 0 ? -1 : dictionary.find(keyOf(terms, number));
+            if (id >= 0) {
+                built.set(number, id + 1);
+            }
+        }
+    }
+
+    private static Key keyOf(ColumnReader terms, int number) throws IOException {
+        return Key.of(terms.termOf(number).utf8ToString());
+    }
+
     private int learn(ColumnReader terms, int number, AtomicIntegerArray built, IntIntHashMap others)
             throws IOException {
-        int known = number < built.length() ? built.get(number) : others.get(number);
+        boolean own = number < terms.column().builtTerms();
+        int known = own ? built.get(number) : others.get(number);
         if (known > 0) {
             return known - 1;
         }
-        int id = dictionary.idOf(Key.of(terms.termOf(number).utf8ToString()), memory);
-        if (number < built.length()) {
+        int id = dictionary.idOf(keyOf(terms, number), memory);
+        if (own) {
             built.set(number, id + 1);
         } else {
             others.put(number, id + 1);
