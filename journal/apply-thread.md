@@ -5,6 +5,8 @@ for one that began before the next slice came, for the one that applied it, and 
 
 All figures below are from a shared machine that ran at about half speed (350 to 380 µs to invert a text, for 180). Most are single runs, and a p99 varies by two times or more.
 
+[A later entry](applying-once.md) goes on from here.
+
 ## Gets
 
 A throwaway harness drove the real `Feeds`, `Applier` and event loop on 1.5 million products in 20 shards, with no indexing, in phases of 5 s. A read of the log took 0.5 ms.
