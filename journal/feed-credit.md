@@ -30,6 +30,10 @@ The p99s are in ms: over the whole flood, and without its first 5 s.
 | Two pacers | 1,450 | 1,344; 1,412 | 3,273; 3,273 | 6,963; 6,963 |
 | One credit | 2,500 | 606; 481 | 2,096; 756 | 3,785; 2,265 |
 
+`storefront-half.json` ran three times on 32 quiet cores, with the credit, [one pool](one-pool-one-score.md) at ordinary priority, and that day's first savings of CPU. So no gain is the credit's alone.
+The worst shard's p99 across the switch to objects fell from 15 to 19 s to 0.4 to 0.9 s, and failed queries from 8.6 to 22% to 0 to 2.8%.
+**Two runs were still paced,** and in one the switch back took 14.7 s. Their trouble began when the store stalled, and was not traced further.
+
 ## What failed
 
 These were tried in `FeedPacingTest`, whose copies differ in speed by about two, and against the model copies of `FeedCreditTest`.

@@ -53,10 +53,12 @@ Real processes on three cores that also ran the generator: two indexers, 80,000 
 | | Goodput | Refusals' p99, ms | Acknowledgements' p99, before and in it | A price's p99 in it |
 |---|---|---|---|---|
 | Before | 265 | 1,080 | 37, 126 | 1,759 |
+| | 76 | Some never came | 126, 263 | 16,671 |
 | One pool at ordinary priority | 280 | 436 | 131, 132 | 1,289 |
 | **One pool at a quarter** | 364 | 158 | 40, 59 | 405 |
+| | 289 | 184 | 52, 89 | 905 |
 
-With cold indexers and a step from 25 to 900 a second, the pool at ordinary priority served 64 a second and the old workers 181. The rows after the first also have other changes of the same day.
+With cold indexers and a step from 25 to 900 a second, the pool at ordinary priority served 64 a second and the old workers 181. All but the runs of "before" also have other changes of the same day.
 
 ## Not built
 

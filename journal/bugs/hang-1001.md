@@ -11,3 +11,10 @@
 **Cost.** If the metadata and most servers are down at once, no writer is ready, though some shards may still take writes.
 
 **Test.** `ProbesTest.aWriterIsNotReadyWhileItReachesNeitherTheMetadataNorMostServers`.
+
+## Java clients
+
+A client that knew only its own zone's URLs failed every read while that zone was down. It now learns the writers' URLs with its routes, tries each once, and uses those that answered while its own fail.
+They are not mixed with its own, since a read in another zone costs money. `HttpApiTest` has both cases.
+
+On real processes with a tiny load, no query failed while a zone was killed for 12 s. An earlier run had overloaded its three cores before the kill, and failed no query from 3 s after it.
