@@ -66,3 +66,10 @@ a second copy on a machine applies every write again, and brings no cores. Neith
 
 The first design went by the members' addresses alone. But while a new cluster starts, the first machine to join looks like a local cluster, and its idle indexers were given copies. The coordinator now waits for the holders' addresses.
 A partition is sized for 30,000 writes a second and no longer 50,000, since gets waited 100 ms at p99 for an apply thread that was 42% busy.
+
+## A copy in each zone
+
+Six writers and six indexers in three zones began as 3 partitions of 2 copies. A zone then lacked one partition, so every search crossed zones, and a lost zone left two partitions with one copy each.
+A new cluster now starts no wider than its indexers divided by its zones, which gives 2 by 3. Every write is then applied three times in place of two, and a search asks two partitions in place of three. Measured load still splits down to two copies.
+
+Leaving indexers idle until searches need them was not built. Their cores would go unused either way, and a copy that joins only once searches queue comes a minute late.
