@@ -1,6 +1,7 @@
 package dev.shardlog.node.roles;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.gateway.Gateway;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
@@ -19,7 +20,7 @@ final class WriterRole {
         HeapPool heap = new HeapPool(plan.common().poolBytes());
         host.countIn(heap);
         WarmUp warmUp = new WarmUp(Role.WRITER);
-        GatewayPart.start(node, warmUp, heap);
+        Gateway gateway = GatewayPart.start(node, warmUp, heap);
         Writer writer = host.build(() -> new Writer(
                         host.loop(),
                         host.network(),
@@ -29,7 +30,8 @@ final class WriterRole {
                         host.witness(),
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
-        // The code of real writes would wait for the compiler behind that of the made-up searches.
-        warmUp.finish(writer::hasBeenWrittenTo);
+        // The code of real writes would wait for the compiler behind that of the made-up searches. A feed can bear that,
+        // and a first load is what searches follow.
+        warmUp.finish(() -> writer.hasHadSmallWrites() || gateway.hasBeenSearched());
     }
 }
