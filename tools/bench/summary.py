@@ -52,7 +52,7 @@ def over_time(seconds, column):
 def warnings(folder):
     counts = collections.Counter()
     for log in folder.rglob("*.log"):
-        for found in re.finditer(r"(?:WARN|ERROR) (?!RequestLog)\S+ - (.*)", log.read_text(errors="replace")):
+        for found in re.finditer(r"(?:WARN|ERROR) (?!RequestLog|Replica )\S+ - (.*)", log.read_text(errors="replace")):
             counts[re.sub(r"\d+", "N", found[1])[:60]] += 1
     return "; ".join(f"{count}x {text}" for text, count in counts.most_common(MOST_WARNINGS))
 
