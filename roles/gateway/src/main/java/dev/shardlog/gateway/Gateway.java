@@ -272,11 +272,6 @@ public final class Gateway implements HttpServer.Handler {
         return meter.figures();
     }
 
-    /** Any thread may call. */
-    public boolean hasBeenSearched() {
-        return meter.hasBegun();
-    }
-
     /** Logs slow and refused requests from now on, which the gateway of a warm-up should not. Call it on the loop. */
     public void logRequests() {
         log = new RequestLog(loop);

@@ -112,6 +112,7 @@ public final class Writer {
     private final List<ShardLog> staged = new ArrayList<>();
     private HeapPool.Share inPool = HeapPool.unlimited().share(0);
     private long releasedWrites;
+    private volatile boolean written;
 
     public Writer(
             Loop loop,
@@ -264,9 +265,9 @@ public final class Writer {
         return this;
     }
 
-    /** Whether it has been sent a write that is no feed's. Any thread may call. */
-    public boolean hasHadSmallWrites() {
-        return intake.hasHadSmallWrites();
+    /** Whether it had released a write by its last tick. Any thread may call. */
+    public boolean hasBeenWrittenTo() {
+        return written;
     }
 
     private void tick() {
@@ -295,6 +296,7 @@ public final class Writer {
         }
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
+        written = releasedWrites > 0;
         long unreleasedBytes = intake.heldBytes();
         // A failover can double the tables at once, and waits for no request.
         long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));

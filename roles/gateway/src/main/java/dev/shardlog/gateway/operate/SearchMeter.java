@@ -42,7 +42,6 @@ public final class SearchMeter {
     private final Map<Address, WaitHistogram> byIndexer = new HashMap<>();
     private final Map<Address, IndexerTiming> timings = new HashMap<>();
     private final Map<Long, Long> openSinceNs = new HashMap<>();
-    private volatile boolean begun;
     private long started;
     private long failed;
     private long sinceNs;
@@ -60,17 +59,11 @@ public final class SearchMeter {
         return figures;
     }
 
-    /** Whether a search has come. Any thread may call. */
-    public boolean hasBegun() {
-        return begun;
-    }
-
     /** Gives what takes the status of the request's answer. */
     public IntConsumer start(String route) {
         if (!route.endsWith("search") && !route.endsWith("/_count")) {
             return status -> {};
         }
-        begun = true;
         long number = started++;
         long startedNs = loop.nowNs();
         openSinceNs.put(number, startedNs);

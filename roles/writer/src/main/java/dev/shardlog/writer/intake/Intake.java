@@ -46,7 +46,6 @@ public final class Intake {
     private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
     private final ArrayDeque<Reply> withNews = new ArrayDeque<>();
 
-    private volatile boolean hadSmall;
     private long refusals;
     private long keys;
 
@@ -91,9 +90,6 @@ public final class Intake {
             OwnedShard shard = shards.get(entry.shard());
             // The window counts a pipeline's unanswered entries, of at least a write each.
             boolean small = isSmall(append, Math.max(entry.count(), entry.window()));
-            if (small && !hadSmall) {
-                hadSmall = true;
-            }
             if (shard == null) {
                 reply.refuse(place, Verdict.MOVED);
             } else if (append.isBarred()) {
@@ -111,11 +107,6 @@ public final class Intake {
             ask(append, request, shardCount, reply, place++);
         }
         return reply.last();
-    }
-
-    /** Any thread may call. */
-    public boolean hasHadSmallWrites() {
-        return hadSmall;
     }
 
     private static boolean isSmall(Append append, int writes) {

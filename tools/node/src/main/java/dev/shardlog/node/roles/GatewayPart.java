@@ -11,7 +11,7 @@ final class GatewayPart {
     private GatewayPart() {}
 
     /** Listens only once its code is loaded. Until then a client is refused at once, and tries another node. */
-    static Gateway start(Node node, WarmUp warmUp, HeapPool heap) {
+    static void start(Node node, WarmUp warmUp, HeapPool heap) {
         Host host = node.newHost("http");
         host.countIn(heap);
         Gateway gateway = host.build(() -> Gateway.connect(
@@ -26,6 +26,5 @@ final class GatewayPart {
         node.reportFigures(gateway::figures);
         warmUp.loadCode();
         node.serveHttp(host, Gateway.LIMITS.countedIn(heap), gateway);
-        return gateway;
     }
 }

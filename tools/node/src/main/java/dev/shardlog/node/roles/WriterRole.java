@@ -1,7 +1,6 @@
 package dev.shardlog.node.roles;
 
 import dev.shardlog.cluster.Role;
-import dev.shardlog.gateway.Gateway;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
@@ -20,7 +19,7 @@ final class WriterRole {
         HeapPool heap = new HeapPool(plan.common().poolBytes());
         host.countIn(heap);
         WarmUp warmUp = new WarmUp(Role.WRITER);
-        Gateway gateway = GatewayPart.start(node, warmUp, heap);
+        GatewayPart.start(node, warmUp, heap);
         Writer writer = host.build(() -> new Writer(
                         host.loop(),
                         host.network(),
@@ -30,8 +29,7 @@ final class WriterRole {
                         host.witness(),
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
-        // The code of real writes would wait for the compiler behind that of the made-up searches. A feed can bear that,
-        // and a first load is what searches follow.
-        warmUp.finish(() -> writer.hasHadSmallWrites() || gateway.hasBeenSearched());
+        // The code of real writes would wait for the compiler behind that of the made-up searches.
+        warmUp.finish(writer::hasBeenWrittenTo);
     }
 }
