@@ -33,7 +33,7 @@ Each pair ran at once on four cores of a busy machine. Kinds that a change does 
 | `TermLookup`'s overlapping alone | 425; 411 | 274; 277 | 253; 261 |
 
 The other changes were not timed alone. **So `text` gained 1.2 to 1.3 times, and `filter` and `sorted` next to nothing. The aim was 2.6.**
-On a quiet machine, with these and the facets' rows, the search workers of `storefront-half.json` took 4.75 cores against 4.8 before, though they now served nearly all queries and not four fifths to nine tenths. Their budget is 2.0.
+On a quiet machine, with these and the facets' rows, the search workers of `storefront-half.json` took 4.6 to 4.75 cores against 4.8 before, though they now served nearly all queries and not four fifths to nine tenths. Their budget is 2.0.
 
 The real catalog of Amazon's ESCI sample was repeated to 142,000 products in 17 segments, and searched for 630 queries of ESCI and WANDS, once. Totals, hits and scores had equal digests.
 
@@ -64,7 +64,7 @@ A field with over 48 different words a document stays out unless its segment is 
 - Scoring too many documents was not the cost. A search scores about 820, and reads 2,900 peaks, in 28 windows.
 - Small segments were not either. With every segment under 20,000 documents left out, which was two thirds of them, the mix was 10% cheaper, and 17% with variants.
 - Flat postings gain little once each word is in the cache anyway. They spare first uses, and the cache's overhead for each term.
-- Reading the start of every segment's cached value at a search's first use of its key, so that those waits overlap too, gained nothing: the mix took 632 and 628 µs without it, and 644 and 626 with it. With variants it was 4% dearer. It was left out.
+- Reading the start of every segment's cached value at a search's first use of its key, so that those waits overlap too, gained nothing: the mix took 632 and 628 µs without it, and 644 and 626 with it. With variants it was 4 and 10% dearer. It was left out.
 - Keeping lengths on the heap first dropped the check for a keyword with no column, and its searches failed. The index's own tests passed, and `ScoringTest` did not.
 
 ## What is left
