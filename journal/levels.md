@@ -33,6 +33,11 @@ Handwritten layouts are drawn in some 60 classes. Thirteen samples pin the bytes
 Green health was the rule before. It says yes for an only indexer, and it stays green for up to 2.5 s after a node has died, which is why `wait` takes 3 s. `can-stop` asks each listed run directly instead, so it needs no pause.
 A first version of its test trusted the simulator's own green just after a restart, and `can-stop` rightly disagreed.
 
+## The roll
+
+`RollingUpgradeTest` makes 26 restarts in a cluster of 16 processes. On two cores it passed twice: in 512 s from this build to itself under a higher level, and in 699 s, beside a compiler, from a trial pin to a build with
+new parts in `Append` and in the heartbeat. Without their marks, `FormatsTest` named both. The aim was two minutes. The idle cluster alone nearly fills two cores, so the test stretches its timeouts threefold. Two earlier runs without that were stopped for their slowness.
+
 ## Certificates
 
 A node could call its certificate old whenever it trusts a younger authority. But then any bundle of two authorities is yellow for good. So health compares the nodes with each other. A check that a node does not give up its own authority
