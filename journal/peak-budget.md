@@ -71,3 +71,53 @@ It took 3.5 cores in the run that was not starved: 1.0 to make writes, 1.1 to ch
 
 - The checker no longer makes a string of every word of every text. That was not timed alone.
 - A document takes 16 µs to make, mostly in misses of the cache while its words are drawn. Copying each word with a fixed length gave 15, within the noise, and was left out. A sampler with no table would be cheaper, but would change the load that each seed stands for.
+
+## The first gains, at 65a5817f
+
+It had the first steps of the search engine, applying, the pool of searches, the feeds' credit, the beat and the changes above. It ran in turn with `3c47cb81`, whose product is that of the start.
+
+| | Before | After |
+|---|---|---|
+| Starved, s | 84, 27, 6 | 21, 6, 24 |
+| Worst shard there, s | 18.7, 15.2, 16.2 | 0.47, 0.40, 0.90 |
+| Worst shard back, s | Nothing was left to move; 11.7, 21.2 | 0.35, 0.88, 14.7 |
+| Acknowledgements' p99 on brokers, ms | 12,567, 8,163, 4,026 | 180, 44, 123 |
+| Failed queries, % | 22, 11, 8.6 | 0.69, 0, 2.8 |
+| Paced entries, thousands | 211, 369, 217 | 20, 0, 180 |
+| Unordered moves | Not counted | 212, 512, 88 |
+| The generator's lateness at p99, ms | 513, 50, 53 | 12, 8, 35 |
+| Cores of all nodes | 22.2, 23.2, 23.2 | 21.9, 22.0, 22.6 |
+
+The cores hardly fell, because the work that had been refused was now done. Nine of the ten verdicts against the store were now "has stopped answering". All three runs stalled between 56 and 63 s, and in two the metadata's leader then called its disk slow.
+`log-path.json` ran once: a p99 of 25 ms on 7.2 cores, of which writers' loops took 2.1, brokers 1.9, members 1.3 and compilers 1.3.
+
+## The stall after a minute
+
+We guessed the object log's windows, or the brokers' regrouping. The kernel's counters, sampled each second, showed neither.
+
+| In two runs | Before | In those 3 s | After |
+|---|---|---|---|
+| Dirty pages, GB | 7.3, 7.6 | | 2.8, 2.7 |
+| Written to the disk, MB/s | About 250 | 1,771, 1,792 | About 300 |
+| Requests in the disk's queue | 1 to 6 | 23, 24 | 5 to 14 |
+
+Indexers write about 200 MB/s of segments and sync none, since most are soon merged away. The kernel lets them pile up, and then writes 5 GB at once. On a disk that is shared, the store's and the metadata's syncs wait behind that.
+When it comes depends on the machine's memory. **It is not fixed.** The likely cure is to sync a large merged segment in pieces as it is written.
+
+## Trials that gained nothing
+
+| Trial, at b0404462 or just after | Result |
+|---|---|
+| A writer's warm-up goes on through a first load ("Let a writer warm its gateway during a first load", taken out by "End a writer's warm-up at its first write again") | The first second's query p99 was 855 and 1,203 ms, against 550 to 853 before. So that second is not the gateway's |
+| G1's regions of 16 MiB on indexers, in place of 4 | 49 marking cycles against 53, and 0.51 cores against 0.57. One run each |
+| A fixed threshold of 65% for indexers' marking | 13 cycles, but more pauses in all, with a p99 of 158 ms against 40. The run collapsed, so that proves little |
+| Trap limits of 0 again, in the same run | Compilers still rose to 4.8 cores at the switch, against 2.8 and 4.9 with limits of 1. So the spike is mostly code that is new, and not code that is thrown away |
+
+The first two rows' runs held: no query failed, nothing was paced and no shard moved unordered. Their worst shards had 602 and 750 ms there and 536 and 455 back, on 20.9 and 20.8 cores. A third run, without either trial, was starved for 1,704 s. It failed 48% of its queries and had 786 unordered moves, none by "is slow".
+The run of the last two rows had 672 unordered moves, by "is slow", 3 s after the switch, and failed 4.1%. **So the comparison makes such moves rarer, and does not end them.**
+
+An indexer pauses about once a second, for 13 ms at the median and 40 at p99. Half the pauses are mixed ones, since G1 starts marking at a third of the heap.
+
+**Not tried:** JDK 25's cache of method profiles, which brings compiling forward and does not lessen it; other collectors; and warming the idle backend, which would need a private service and bucket in each writer and object log.
+
+`worst-day.json` ran once at `e1d1543a`, and kept every promise. The brownout's longest wait was 988 ms of the 1,000 allowed, where earlier runs of such a fault had 900 to 950. **Its first fault missed,** with 1,064 ms.
