@@ -106,7 +106,7 @@ When it comes depends on the machine's memory. **It is not fixed.** The likely c
 
 ## Trials that gained nothing
 
-| Trial, at b0404462 or just after | Result |
+| Trial, at 72434595 or just after | Result |
 |---|---|
 | A writer's warm-up goes on through a first load ("Let a writer warm its gateway during a first load", taken out by "End a writer's warm-up at its first write again") | The first second's query p99 was 855 and 1,203 ms, against 550 to 853 before. So that second is not the gateway's |
 | G1's regions of 16 MiB on indexers, in place of 4 | 49 marking cycles against 53, and 0.51 cores against 0.57. One run each |
