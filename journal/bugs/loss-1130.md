@@ -7,7 +7,7 @@
 **Cause.** Both fixes copied OpenSearch 3.5, which does just that. There `size` is a limit in the URL, but the size of a batch in the body.
 
 **Fix.** A token that has `write` again gets the whole source from a get or an update. It could ask for that anyway, so nothing secret is opened. A deletion with `size` and no `max_docs` is refused: one client means a limit and another a batch, and either guess is silently wrong for the other. A line in the changelog would have helped only those who read it.
-That refusal was too wide: `SpelledOutDefaultsTest` has the body that Spring Data sends with every deletion, `size` beside `"_source": false`, and failed in the whole suite. That form is taken as a batch's size.
+That refusal was too wide: `SpelledOutDefaultsTest` has the body that Spring Data sends with every deletion, `size` beside `"_source": false`, and failed in the whole suite. That form is taken as a batch's size, [if it is the default](loss-1340.md).
 
 **Cost.** Two differences from OpenSearch. A program that gets with a read token and writes back with another still loses hidden fields, so it must get with a token that has both rights.
 

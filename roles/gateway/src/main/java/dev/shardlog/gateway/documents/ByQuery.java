@@ -59,7 +59,9 @@ record ByQuery(
             throw Action.invalid("query is missing");
         }
         // OpenSearch's high-level Java client always sends its batch size, beside [_source: false].
-        boolean isBatchSize = body.has("max_docs") || body.path("_source").equals(BooleanNode.FALSE);
+        // Only its default is surely no limit, since Spring Data puts a query's limit there.
+        boolean isBatchSize = body.has("max_docs")
+                || (body.path("_source").equals(BooleanNode.FALSE) && Json.count(body, "size", 0) == USUAL_BATCH);
         if (verb == Action.Verb.DELETE && body.has("size") && !isBatchSize) {
             // Whoever means it as a limit would lose every match.
             throw Failure.invalid(

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A write by query meets a feed that changes its documents, and a switch of every shard. */
@@ -96,9 +97,10 @@ class WritesByQueryTest {
         assertThat(ask("GET /shop/_source/p1", "")).isEmpty();
     }
 
-    @Test
-    void aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing() {
-        String body = "{'size':100,'query':{'match_all':{}}}";
+    @ParameterizedTest
+    @ValueSource(strings = {"'size':100", "'size':1000", "'size':100,'_source':false"})
+    void aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing(String members) {
+        String body = "{" + members + ",'query':{'match_all':{}}}";
         Http.Answer answer = world.await(send("writer-1", "POST /shop/_delete_by_query?refresh", body));
         assertThat(answer.status()).isEqualTo(400);
         assertThat(answer.json().at("/error/reason").asString()).contains("[size]", "[max_docs]");
