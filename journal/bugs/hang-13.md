@@ -1,6 +1,6 @@
 # hang-13: waits pass their promise
 
-**Open** for one case of [a cut between busy nodes](#a-cut-between-busy-nodes), which takes 2.1 s. The cold node's wait below is not explained, and the rest is fixed. Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
+**Fixed,** as far as it could be reproduced. The cold node's wait below is not explained, and a zone's loss at a real peak has not been timed since. Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
 
 | Fault | Longest wait seen | Cause and fix |
 |---|---|---|
@@ -86,10 +86,13 @@ Searches with `max_staleness=0` got 503 meanwhile, and again for a moment 3 s af
 
 **Cost.** A search that must be refused for a shard with no writer gets its 503 up to 2 s later. A writer that misses one service gets none of that service's shards for balance.
 
-**What is left.** At 50 times the usual costs, eight seeds of a cut zone give 0.9 to 1.7 s, but for seed 6, which gives 2.1 s (`aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds`).
+**The last case.** At 50 times the usual costs, eight seeds of a cut zone give 0.9 to 1.7 s, but for seed 6, which gives 2.1 s (`aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds`).
 Later changes moved the events, and seed 6 passed with nothing fixed: of 48 seeds, five gave 2.05 to 2.15 s. So the test now runs 64.
 In seed 6 the service that seals also gets most of the lost zone's shards, and its loop is full. It still needs 32 GETs to show that no later object exists, and about 40 to load and read the rest.
 Preferring the right heir alone did not mend the cut link, since a writer's report of whom it misses can arrive after the handover.
+
+Following other zones' objects then added to that loop's work, and 4 of 12 seeds took 2.2 to 2.5 s. A trace showed about 140 calls to the bucket during the seal, of which it needed 60.
+So for 3 s after a fence, the service follows nothing, and begins no pack, sweep or spare copy. Those 12 seeds fell by 0.2 to 0.7 s, and the longest wait of all 64 is 1.95 s. That margin is thin.
 
 **Not reproduced.** Ordinary searches that fail for 15 to 30 s around a zone's loss. In about 70 cuts, pauses and kills none failed, but on a node in its first second after a restart.
 Whether the 5.5 s on real machines had these causes is not known.

@@ -113,13 +113,14 @@ public final class ObjectLog {
         network.serve(KeepSpare.class, this::keepSpare);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
-        network.serve(ReadFollowed.class, new Follower(context, network)::read);
+        network.serve(ReadFollowed.class, new Follower(context, network, surveys::servesTakeover)::read);
         network.serve(
                 AwaitStored.class,
                 asked -> intakeOf(asked.incarnation()).announcer().await(asked.heard()));
         network.serve(ProbeUploader.class, probe -> pulse());
         network.serve(AskFitness.class, asked -> completedFuture(opinionOf(bucket)));
-        Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());
+        Cleaner cleaner =
+                new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction() || surveys.servesTakeover());
         cleaner.start();
         new Standby(context, surveys).start();
 
@@ -127,7 +128,7 @@ public final class ObjectLog {
         loop.every(TICK, () -> {
             intake().tidy();
             recordExpiry(bucket);
-            if (packer != null) {
+            if (packer != null && !surveys.servesTakeover()) {
                 packer.tick();
             }
             List<String> problems = bucket.isRefused()

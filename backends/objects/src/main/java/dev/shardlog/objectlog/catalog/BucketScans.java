@@ -29,6 +29,11 @@ public final class BucketScans {
         return survey;
     }
 
+    /** Whether writes are waiting for some scan. Whatever can be put off then leaves it the loop and the store. */
+    public boolean servesTakeover() {
+        return byIncarnation.values().stream().anyMatch(BucketScan::servesTakeover);
+    }
+
     public List<BucketScan> all() {
         return List.copyOf(byIncarnation.values());
     }

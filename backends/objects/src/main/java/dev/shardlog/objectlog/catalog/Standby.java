@@ -29,7 +29,7 @@ public final class Standby {
 
     private CompletableFuture<?> round() {
         return Futures.all(context.registry().servers().stream()
-                .filter(server -> context.standsByFor(server.incarnation()))
+                .filter(server -> !scans.servesTakeover() && context.standsByFor(server.incarnation()))
                 .map(server -> scans.of(server.incarnation()))
                 .filter(scan -> scan.watermark().hasChangedWithin(context.loop(), IDLE_AFTER))
                 .map(BucketScan::followWindows)

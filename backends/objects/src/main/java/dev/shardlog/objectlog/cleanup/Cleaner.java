@@ -92,7 +92,11 @@ public final class Cleaner {
     }
 
     private void repeat(String step, Supplier<CompletableFuture<?>> chore) {
-        loop.schedule(PAUSE, () -> loop.after(failures.watch(step, chore.get()), () -> repeat(step, chore)));
+        loop.schedule(
+                PAUSE,
+                () -> loop.after(
+                        surveys.servesTakeover() ? Done.now() : failures.watch(step, chore.get()),
+                        () -> repeat(step, chore)));
     }
 
     private CompletableFuture<?> deleteGarbage() {
@@ -100,7 +104,7 @@ public final class Cleaner {
         List<CompletableFuture<Done>> deletes = new ArrayList<>();
         for (BucketScan survey : surveys.all()) {
             survey.catalog().prune(context.registry(), loop.nowNs());
-            if (context.standsByFor(survey.catalog().incarnation()) || survey.servesTakeover()) {
+            if (context.standsByFor(survey.catalog().incarnation())) {
                 continue;
             }
             CompletableFuture<Done> released = survey.catalog().takeNewWindows()

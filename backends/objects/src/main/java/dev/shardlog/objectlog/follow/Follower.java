@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gets each new shared object of the incarnations that its readers ask about, once for all of them. Bytes from the bucket are free,
@@ -41,6 +42,7 @@ public final class Follower {
     private final Loop loop;
     private final Network network;
     private final FollowedRuns runs;
+    private final BooleanSupplier standsAside;
 
     /** By incarnation that it follows, when a reader last asked about it. */
     private final Map<Long, Long> askedAtNs = new HashMap<>();
@@ -48,7 +50,9 @@ public final class Follower {
     private final Set<Waiting> waiting = new LinkedHashSet<>();
     private int gets;
 
-    public Follower(ServiceContext context, Network network) {
+    /** While it {@code standsAside} it gets nothing, and keeps no reader waiting. */
+    public Follower(ServiceContext context, Network network, BooleanSupplier standsAside) {
+        this.standsAside = standsAside;
         this.context = context;
         this.loop = context.loop();
         this.network = network;
@@ -63,7 +67,7 @@ public final class Follower {
             }
         }
         Waiting reader = new Waiting(request.reads());
-        if (reader.isDue() || waiting.size() >= MOST_WAITING) {
+        if (reader.isDue() || waiting.size() >= MOST_WAITING || standsAside.getAsBoolean()) {
             reader.answer();
         } else {
             waiting.add(reader);
@@ -112,7 +116,7 @@ public final class Follower {
     }
 
     private void get(String key, CompletableFuture<byte[]> first) {
-        if (gets < MOST_GETS) {
+        if (gets < MOST_GETS && !standsAside.getAsBoolean()) {
             gets++;
             loop.when(
                     context.bucket().get(key).whenComplete((found, error) -> gets--),

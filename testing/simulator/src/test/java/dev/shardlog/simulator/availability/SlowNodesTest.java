@@ -12,7 +12,6 @@ import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
 import dev.shardlog.simulator.jobs.JobScene;
 import dev.shardlog.testkit.Cpu;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -83,7 +82,6 @@ class SlowNodesTest {
 
     /** About one seed in ten has such an heir, and any new message changes which. */
     @Test
-    @KnownBug(id = "hang-13", failsWith = "the longest wait in the cut")
     void aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds() {
         for (int seed = 1; seed <= 64; seed++) {
             assertWritesGoOnInACut(inThreeZones(seed));
