@@ -16,6 +16,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Draining a backlog](backlog.md) | The client sends the oldest writes first, in large entries, and does not resend what only queued |
 | [Pacing feeds](pacing-feeds.md) | A writer refuses what passes a window on its replicas' backlog, and senders resend |
 | [Surges](surges.md) | What goes far beyond the usual load waits in the writer, so that prices stay fresh |
+| [One credit for feeds](feed-credit.md) | It replaces the window and the surge limit |
+| [One beat](beat.md) | Busy writers begin their rounds together, and receipts overlap with witnesses on slow disks |
 | [Reads without the metadata](reads-without-metadata.md) | The newest state of all writers and indexers stands in for the leader's |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
@@ -45,6 +47,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
 | [Second copies](object-hedging.md) | Every object is put twice at once, and batches ride in the next object too while bandwidth allows |
 | [The bill](bill.md) | Services in their writer's zone, and settings for zstd streams between zones and for fewer PUTs |
+| [A cheaper log on objects](cheaper-objects.md) | Compressed runs, one uploader in each zone, and other zones read the bucket |
 | [Windows](object-windows.md) | Each few seconds are stored again by shard, for readers and compaction |
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
 | [Damage in the bundled store](store-damage.md) | An inventory lists every object, so a missing file is no delete |
@@ -82,6 +85,9 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
 | [Cliffs at the interfaces](interfaces.md) | The limit on producers is what a shard always keeps; other suspects were left alone |
+| [Levels](levels.md) | A release talks at its own level and the one before, and a test holds the pinned schema |
+| [Changing members](changing-members.md) | The metadata's members change one at a time, while it runs |
+| [The peak's budget](peak-budget.md) | Every timing of the whole cluster, by kind of thread |
 | [One plan of the heap](heap-plan.md) | One class has every role's shares, and the smallest heap limits the fields |
 | [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
 
@@ -100,6 +106,13 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [One pass](one-pass.md) | Matching, ranking and facets share a window of documents |
 | [What a search of one partition costs](search-cost.md) | Sketches, remembered buckets and one row of the cache for all segments, in place of a second engine |
 | [The apply thread](apply-thread.md) | A get passes the writes to other documents, a flat patch is read once, and changed rows lie in blocks |
+| [Applying once](applying-once.md) | One pass over a source, kept rows and marks bring a write to 0.6 of its cost |
+| [Derived structures](derived-structures.md) | One way to build, follow, count and evict what searches derive from segments |
+| [Facet rows](facet-rows.md) | Rows, bit planes and tallies, which gained less than their prototypes |
+| [Flat postings](flat-postings.md) | Short fields' postings carry their norms, and ranking reads few hits' keys |
+| [Nested summaries](nested-summaries.md) | Repeated filters and sorts by nested objects need no join |
+| [What a query costs on its way](gateway-cost.md) | Filling one gateway pays, and batching does not |
+| [One pool, one score](one-pool-one-score.md) | Searches share one pool of workers, and the loser of a hedge is cancelled |
 | [Followers](followers.md) | They read the log, and take only segments from their leader |
 | [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
 | [A query's path outside the partition](query-path.md) | Few warm gateways, gets in two round trips, and recounts of only the values in doubt. The survey stays |
