@@ -30,7 +30,7 @@ async function main() {
     // Generated ids, so that a doubled write would show.
     const products = ["acme", "brite"].flatMap((brand) => ["steel kettle", "oak desk"].map((title) => ({ brand, title, price: round })));
     const written = await client.bulk({ index, refresh: true, body: products.flatMap((product) => [{ index: {} }, product]) });
-    assert.equal(written.body.errors, false);
+    assert.equal(written.body.errors, false, JSON.stringify(written.body.items));
 
     const page = await ask({ query: "kettle", facets: ["brand", "price"], facetFilters: [["brand:acme"]] });
     assert.equal(page.nbHits, round);

@@ -8,6 +8,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.Page;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     /** Of writes to other indexes, only the place in the log is checked here. */
     static final String INDEX = "catalog";
+
+    /** Padding of this size is meant to fill something, so it is noise, which no backend compresses and no indexer takes. */
+    private static final int BULK_BYTES = 1 << 10;
 
     /**
      * A write, as its sender knew it.
@@ -70,7 +75,14 @@ public final class History {
     public Write newWrite(int producer, String id, int padding) {
         int shard = Write.shardOf(INDEX, id, shards);
         sent.add(new Sent(producer, shard, ackedUntil[shard] - 1));
-        return Write.upsert(INDEX, id, "{\"n\":" + (sent.size() - 1) + "}" + " ".repeat(padding));
+        String document = "{\"n\":" + (sent.size() - 1) + "}";
+        byte[] padded = (document + " ".repeat(padding)).getBytes(UTF_8);
+        if (padding >= BULK_BYTES) {
+            byte[] noise = new byte[padding];
+            new SplittableRandom(sent.size()).nextBytes(noise);
+            System.arraycopy(noise, 0, padded, document.length(), padding);
+        }
+        return Write.of(Op.UPSERT, INDEX, id, padded);
     }
 
     public void acked(Write write, Ack ack) {

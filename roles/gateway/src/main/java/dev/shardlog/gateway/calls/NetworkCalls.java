@@ -105,7 +105,8 @@ public final class NetworkCalls implements ClusterCalls {
 
     @Override
     public CompletableFuture<Condition> condition(Member run, Duration timeout) {
-        return network.call(run.address(), new AskCondition(run.incarnation()), timeout);
+        // Not by a detour, which no node serves for this.
+        return metadata.network().call(run.address(), new AskCondition(run.incarnation()), timeout);
     }
 
     @Override
