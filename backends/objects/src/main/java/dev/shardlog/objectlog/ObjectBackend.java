@@ -124,6 +124,11 @@ public final class ObjectBackend implements Backend {
         return Optional.of(new Placement(List.of(chosen.holder())));
     }
 
+    /** Deals shards to every service for a while. */
+    public void callInStandbys() {
+        overloadedNs = loop.nowNs();
+    }
+
     @Override
     public Optional<Placement> placeAvoiding(int shard, Set<String> avoided) {
         List<Registry.Server> others = those(ServiceLink::works).stream()
@@ -267,7 +272,9 @@ public final class ObjectBackend implements Backend {
                 health.forget(holder);
             } else {
                 link.tick();
-                overloadedNs = link.isOverloaded() ? loop.nowNs() : overloadedNs;
+                if (link.isOverloaded()) {
+                    callInStandbys();
+                }
             }
         });
         while (!sealed.isEmpty() && loop.hasElapsed(sealed.firstEntry().getValue(), Loglet.SEAL_TIMEOUT)) {

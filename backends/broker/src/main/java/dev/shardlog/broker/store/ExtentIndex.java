@@ -44,6 +44,8 @@ final class ExtentIndex {
     /** The files that the journal has open, with one that it has opened ahead and that is not listed yet. */
     private final Set<Long> beingWritten = new HashSet<>();
 
+    private final Set<Long> awaited = new HashSet<>();
+
     private long damageFound;
     private long lossesToDamage;
 
@@ -57,6 +59,11 @@ final class ExtentIndex {
 
     Set<Long> beingWritten() {
         return beingWritten;
+    }
+
+    /** Those of {@link #beingWritten} that a damaged file's header names. It is not mended until they are closed. */
+    Set<Long> awaited() {
+        return awaited;
     }
 
     /** Takes in a file that may hold anything, by scanning it. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -266,6 +267,16 @@ final class Journal {
                                 && successor.resultNow().sizeBytes() > FileFrames.FIRST_AT));
     }
 
+    /** A successor is closed only after this file. */
+    private boolean isAwaited(DataFile file) {
+        Set<Long> awaited = catalog.awaited();
+        return !awaited.isEmpty()
+                && (awaited.contains(file.id)
+                        || (successor != null
+                                && successor.state() == Future.State.SUCCESS
+                                && awaited.contains(successor.resultNow().id())));
+    }
+
     private void closeIfDue(Current closing) {
         DataFile file = closing.file();
         if (inReserve && space.isFull() && file.isSound() && file.framesEnd < file.sizeBytes) {
@@ -278,10 +289,11 @@ final class Journal {
                         || file.hasHeldDeadBlocks(loop, overdue.get())
                         || file.sizeBytes > 2L * file.framesEnd
                         || idlesOverOldBytes(file));
-        if (file.framesEnd < tuning.fileBytes() && file.isSound() && !holdsSpace) {
+        if (file.framesEnd < tuning.fileBytes() && file.isSound() && !holdsSpace && !isAwaited(file)) {
             return;
         }
         current = null;
+        catalog.awaited().remove(file.id);
         FileIndex index = new FileIndex(file.id, file.framesEnd, false, List.copyOf(file.extents));
         CompletableFuture<Long> closed = closer.run(() -> {
             try (Disk.File handle = closing.handle()) {

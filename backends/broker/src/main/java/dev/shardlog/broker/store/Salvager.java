@@ -61,6 +61,9 @@ final class Salvager {
                     file.pins--;
                     catalog.salvaged(file, scan);
                     file.scannedEarly = growing.contains(file.idInHeader);
+                    if (file.scannedEarly && catalog.beingWritten().contains(file.idInHeader)) {
+                        catalog.awaited().add(file.idInHeader);
+                    }
                     busy = false;
                     tend();
                 },

@@ -72,6 +72,11 @@ public final class NodeDetours implements Network {
         return routes.computeIfAbsent(to, Route::new).call(request, timeout, earlyParts, true);
     }
 
+    /** For requests that no node serves by a detour. */
+    public Network direct() {
+        return network;
+    }
+
     /** The same ways, for a caller that counts its copies. A call that is open when the way changes fails as {@code UNKNOWN}. */
     public Network sendingOnce() {
         return new Network() {

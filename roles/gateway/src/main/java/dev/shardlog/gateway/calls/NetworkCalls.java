@@ -20,7 +20,6 @@ import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ public final class NetworkCalls implements ClusterCalls {
     /** Reads that arrive this close together share one poll of a writer. */
     private static final Duration READ_PACE = Duration.ofMillis(1);
 
-    private final Network network;
+    private final NodeDetours network;
     private final MetadataClient metadata;
     private final Function<String, Backend> backends;
     private final Router router;
@@ -105,8 +104,7 @@ public final class NetworkCalls implements ClusterCalls {
 
     @Override
     public CompletableFuture<Condition> condition(Member run, Duration timeout) {
-        // Not by a detour, which no node serves for this.
-        return metadata.network().call(run.address(), new AskCondition(run.incarnation()), timeout);
+        return network.direct().call(run.address(), new AskCondition(run.incarnation()), timeout);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.simulator.Scene;
@@ -62,8 +63,7 @@ class StuckShardsTest {
     }
 
     private static void assertOthersTakeLargeWrites(int dead, BiConsumer<Scene, String> fault) {
-        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, dead + 1, 0, Duration.ofDays(1)), OBJECTS);
-        scene.runMillis(6000);
+        Scene scene = withUploaders(dead + 1);
         Map<Boolean, List<Integer>> onDead = scene.clients.allShards().stream()
                 .collect(Collectors.partitioningBy(
                         shard -> !scene.open(shard).placement().names("object-log-" + (dead + 1))));
@@ -103,8 +103,7 @@ class StuckShardsTest {
     }
 
     private static void assertFewLoans(Predicate<SimBucket.Call> lost) {
-        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 8, 0, Duration.ofDays(1)), OBJECTS);
-        scene.runMillis(6000);
+        Scene scene = withUploaders(8);
         scene.cluster.node("metadata-1").kill();
         scene.cluster.bucket().hold(lost);
         for (int round = 0; round < 4; round++) {
@@ -119,8 +118,7 @@ class StuckShardsTest {
     @Test
     @KnownBug(id = "hang-864", failsWith = "is overloaded")
     void shardsOnServicesThatLoseOnlyLargeObjectsStarveNoOther() {
-        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 8, 0, Duration.ofDays(1)), OBJECTS);
-        scene.runMillis(6000);
+        Scene scene = withUploaders(8);
         int healthy = 7;
         String sound = scene.open(healthy).placement().holders().getFirst().name();
         List<Integer> stuck = scene.clients.allShards().stream()
@@ -138,6 +136,14 @@ class StuckShardsTest {
             assertThat(scene.open(healthy).placement().names(sound)).isTrue();
             assertThat(large).as("a large write to a healthy shard").isCompleted();
         }
+    }
+
+    /** As after an overload, no service stands by. */
+    private static Scene withUploaders(int services) {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, services, 0, Duration.ofDays(1)), OBJECTS);
+        ((ObjectBackend) scene.cluster.process("writer-1").backends().apply(OBJECTS)).callInStandbys();
+        scene.runMillis(6000);
+        return scene;
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {
