@@ -100,6 +100,14 @@ public interface Loop extends Executor {
         });
     }
 
+    /** Like {@link #every}, for a task whose runs are counted against a limit. No pause is longer than {@code period}. */
+    default void everyExactly(Duration period, Runnable task) {
+        schedule(period, () -> {
+            task.run();
+            everyExactly(period, task);
+        });
+    }
+
     default CompletableFuture<Done> sleep(Duration delay) {
         CompletableFuture<Done> woken = new CompletableFuture<>();
         schedule(delay, () -> woken.complete(Done.DONE));

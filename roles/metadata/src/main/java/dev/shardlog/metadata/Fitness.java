@@ -73,7 +73,7 @@ final class Fitness {
                 loop,
                 new PeerHealth.Policy(
                         timings.linkSilence(), 1, timings.knockGap(), FIRST_PROBATION, LONGEST_PROBATION));
-        loop.every(tick, this::check);
+        loop.everyExactly(tick, this::check);
     }
 
     /** Adds the leader's findings to what the nodes have said of themselves. */

@@ -36,6 +36,7 @@ public final class SimNode implements Loop {
     private boolean alive = true;
     private boolean paused;
     private long skewMicros;
+    private int pauseFactor = 1;
 
     SimNode(World world, String name, SimDisk disk) {
         this.world = world;
@@ -94,6 +95,11 @@ public final class SimNode implements Loop {
         skewMicros = TimeUnit.MICROSECONDS.convert(offset);
     }
 
+    /** Periodic tasks then pause so many times as long. A real loop stretches them a little. */
+    public void stretchPauses(int factor) {
+        pauseFactor = factor;
+    }
+
     /** By default a node that stops itself fails the test. */
     public void onFatal(Consumer<Throwable> handler) {
         onFatal = handler;
@@ -138,6 +144,11 @@ public final class SimNode implements Loop {
     @Override
     public void execute(Runnable task) {
         world.afterNs(0, () -> run(name, task));
+    }
+
+    @Override
+    public Duration pauseOf(Duration period) {
+        return pauseFactor == 1 ? period : period.multipliedBy(pauseFactor);
     }
 
     @Override

@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 
 /**
  * Compares a witness's notes with the chains, since a takeover may have gone on without hearing it. A note says only what a backend
- * had confirmed as durable, and a takeover keeps all of that, acknowledged or not. So a note that passes the next owner's first position
+ * had synced on enough disks, and a takeover keeps all of that, acknowledged or not. So a note that passes the next owner's first position
  * proves {@link LostWrites}. A gap puts that position beyond every note.
  */
 final class NoteAudit {

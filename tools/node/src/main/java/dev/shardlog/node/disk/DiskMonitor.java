@@ -81,7 +81,7 @@ public final class DiskMonitor {
      */
     public void start(Loop loop, Disk scratch, boolean roleIsTimed) {
         DiskProbe probe = new DiskProbe(loop, timed(scratch), roleIsTimed);
-        loop.every(TICK, () -> {
+        loop.everyExactly(TICK, () -> {
             tick();
             if (slowTicks != 0 || !roleIsTimed) {
                 probe.request();

@@ -51,6 +51,15 @@ class DiskMonitorTest {
     }
 
     @Test
+    void stretchedPausesDelayNoReport() {
+        node.stretchPauses(2);
+        monitor.start(node, device, true);
+        var _ = monitor.begin("a sync", 0);
+        world.runFor(Duration.ofMillis(8100));
+        assertThat(monitor.problems()).hasSize(1);
+    }
+
+    @Test
     void aLimpingDiskStaysReportedAfterItsRoleHasStoppedUsingIt() throws IOException {
         monitor.start(node, device, true);
         slowMethod = "sync";
