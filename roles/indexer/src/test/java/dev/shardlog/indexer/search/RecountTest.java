@@ -114,6 +114,23 @@ class RecountTest {
                         + "\"buckets\":[{\"key\":\"0-9\",\"doc_count\":53}]}");
     }
 
+    /** Its recount would ask every facet of the search for all its buckets, which may be refused as too many. */
+    @Test
+    void aFacetOfFewValuesWithinAFilterNeedsNoRecountHoweverUnlikeThePartitionsAre() {
+        for (int shard = 0; shard < 4; shard++) {
+            add(shard, "only-" + shard, 200);
+            add(shard, "best", 60);
+        }
+        rig.refresh("shop");
+        String search =
+                "{'size':0,'aggs':{'a':{'filter':{'match_all':{}},'aggs':{'b':{'terms':{'field':'brand','size':1}}}}}}";
+
+        assertThat(rig.search("shop", search.replace('\'', '"')).at("/aggregations/a/b"))
+                .hasToString("{\"doc_count_error_upper_bound\":0,\"sum_other_doc_count\":800,"
+                        + "\"buckets\":[{\"key\":\"best\",\"doc_count\":240}]}");
+        assertThat(sent).hasSize(4);
+    }
+
     @Test
     void unevenBrandsAreExactForMatchesOfEverySize() {
         List<String> brands = new ArrayList<>();

@@ -68,6 +68,9 @@ public final class Aggregator {
     /** How many aggregations with many buckets lie around the one in hand, at most. */
     int enclosing;
 
+    /** Whether no {@code terms} of the search lies within another aggregation, or has any within it. */
+    private boolean flat;
+
     /** @param root the matches of the search's query */
     public Aggregator(
             List<SearchedSegment> segments,
@@ -105,7 +108,13 @@ public final class Aggregator {
 
     public List<Partial> run(List<Aggregation> aggregations) throws IOException {
         budget.spend(root.count());
+        flat = aggregations.stream().allMatch(each -> each.children().isEmpty() || !hasTerms(each));
         return all(aggregations, root);
+    }
+
+    private static boolean hasTerms(Aggregation aggregation) {
+        return aggregation.shape() instanceof TermsAggregation
+                || aggregation.children().stream().anyMatch(Aggregator::hasTerms);
     }
 
     private List<Partial> all(List<Aggregation> aggregations, Matches docs) throws IOException {
@@ -167,6 +176,11 @@ public final class Aggregator {
     /** Whether a {@code terms} may return other than its usual number of buckets. Many such, or their recount, could pass a limit. */
     boolean mayChooseCandidates() {
         return enclosing == 0 && budget.answerBytes() < SMALL_ANSWER_BYTES;
+    }
+
+    /** Whether it may return fewer. Otherwise the recount that mends a wrong guess is of all buckets, and may be refused. */
+    boolean mayReturnFewer() {
+        return flat;
     }
 
     List<SearchedSegment> segmentsAtPath() {

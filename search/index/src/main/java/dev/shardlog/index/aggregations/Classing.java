@@ -31,7 +31,7 @@ sealed interface Classing {
     record Dates(DateRounding rounding) implements Classing {
         @Override
         public LongUnaryOperator keys(Edges edges) {
-            return rounding.starts();
+            return rounding.stretches();
         }
     }
 

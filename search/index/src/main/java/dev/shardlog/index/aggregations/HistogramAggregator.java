@@ -19,11 +19,13 @@ final class HistogramAggregator {
             throws IOException {
         DateRounding rounding = dates.rounding();
         LongUnaryOperator starts = rounding.starts();
+        LongUnaryOperator stretches = rounding.stretches();
         Grouping steps = new NumberGrouping(
                 millis -> {
                     aggregator.budget.spend(STEPS_TO_ROUND_A_DATE);
-                    return starts.applyAsLong(millis);
+                    return stretches.applyAsLong(millis);
                 },
+                starts,
                 false,
                 (double) starts.applyAsLong(0),
                 (double) rounding.intervalMillis(),
@@ -37,6 +39,7 @@ final class HistogramAggregator {
         Classing classing = new Classing.Steps(histogram.interval(), histogram.offset(), histogram.scale());
         Grouping steps = new NumberGrouping(
                 classing.keys(new Edges(histogram.column(), aggregator.scope.index())),
+                LongUnaryOperator.identity(),
                 histogram.column().isReal(),
                 histogram.offset(),
                 histogram.interval(),

@@ -12,12 +12,13 @@ import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.IOSupplier;
 
-/** A bucket for each stretch of numbers that share a key: the steps of a histogram, or single values. */
+/** A bucket for each key, which whole stretches of numbers share: the steps of a histogram, or single values. */
 final class NumberGrouping implements Grouping, Grouping.Grouper {
     private static final int USUAL_BUCKETS = 90;
     private static final int SLOTS = 256;
     private static final int BUCKET_BYTES = 64;
 
+    private final LongUnaryOperator stretches;
     private final LongUnaryOperator keys;
     private final boolean real;
     private final double offset;
@@ -27,16 +28,27 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     private final LongArrayList keysByBucket = new LongArrayList(USUAL_BUCKETS);
 
     /**
-     * Finding a key exactly is slow. So each slot remembers the least and the greatest number that it has seen in one bucket,
+     * Finding a key exactly is slow. So each slot remembers the least and the greatest number that it has seen in one stretch,
      * and all between them are in it too. A rough division picks the slot.
      */
     private final long[] least = new long[SLOTS];
 
     private final long[] greatest = new long[SLOTS];
+    private final long[] stretchOf = new long[SLOTS];
     private final int[] bucketOf = new int[SLOTS];
 
-    /** @param keys never falls as the number rises, and changes about once in each interval from the offset */
-    NumberGrouping(LongUnaryOperator keys, boolean real, double offset, double interval, Budget budget) {
+    /**
+     * @param stretches never falls as the number rises, and changes about once in each interval from the offset
+     * @param keys gives the bucket's key for what that gives
+     */
+    NumberGrouping(
+            LongUnaryOperator stretches,
+            LongUnaryOperator keys,
+            boolean real,
+            double offset,
+            double interval,
+            Budget budget) {
+        this.stretches = stretches;
         this.keys = keys;
         this.real = real;
         this.offset = offset;
@@ -86,8 +98,10 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     }
 
     private int learn(int slot, long number) {
-        int bucket = bucketOfKey(keys.applyAsLong(number));
-        boolean same = bucketOf[slot] == bucket;
+        long stretch = stretches.applyAsLong(number);
+        boolean same = bucketOf[slot] >= 0 && stretchOf[slot] == stretch;
+        int bucket = same ? bucketOf[slot] : bucketOfKey(keys.applyAsLong(stretch));
+        stretchOf[slot] = stretch;
         least[slot] = same ? Math.min(least[slot], number) : number;
         greatest[slot] = same ? Math.max(greatest[slot], number) : number;
         bucketOf[slot] = bucket;

@@ -40,7 +40,8 @@ final class TermsAggregator {
                                 aggregator.dictionaries.of(Schema.scoped(aggregator.scope.index(), column.path())),
                                 terms.missing(),
                                 aggregator.budget::hold)
-                        : new NumberGrouping(number -> number, column.isReal(), 0, 1, aggregator.budget),
+                        : new NumberGrouping(
+                                number -> number, number -> number, column.isReal(), 0, 1, aggregator.budget),
                 new Classing.EachValue());
     }
 
@@ -124,7 +125,7 @@ final class TermsAggregator {
         Commonest commonest =
                 new Commonest(counts, (int) Math.min(terms.candidates(), Math.min(counts.sum(), grouping.size())) + 1);
         int wanted = childless && source.aggregator().mayChooseCandidates()
-                ? candidatesOf(terms, commonest, grouping)
+                ? candidatesOf(terms, commonest, grouping, source.aggregator().mayReturnFewer())
                 : terms.candidates();
         List<Chosen> kept = new ArrayList<>();
         for (int number : commonest.first(wanted, grouping, terms.breaksTiesByGreatestKey())) {
@@ -137,7 +138,8 @@ final class TermsAggregator {
      * How many buckets are likely to settle the answer, if other partitions are like these. Those whose counts are far below the
      * last that is shown are of no use, and a recount mends a wrong guess. Where all counts are tiny, only all buckets will do.
      */
-    private static int candidatesOf(TermsAggregation terms, Commonest commonest, Grouping grouping) {
+    private static int candidatesOf(
+            TermsAggregation terms, Commonest commonest, Grouping grouping, boolean mayBeFewer) {
         if (!terms.canAskForMore() || !terms.sought().isEmpty() || terms.minDocuments() == 0) {
             return terms.candidates();
         }
@@ -150,7 +152,7 @@ final class TermsAggregator {
             return commonest.size();
         }
         double useless = last * 2.0 / 3 - 3 * Math.sqrt(last);
-        int wanted = terms.size();
+        int wanted = mayBeFewer ? terms.size() : terms.candidates();
         while (wanted < terms.candidates() && commonest.countAt(wanted) >= useless) {
             wanted++;
         }

@@ -10,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -63,6 +64,23 @@ public record DateRounding(@Nullable CalendarUnit unit, long intervalMillis, lon
         ZoneId id = ZoneId.of(zone);
         return millis ->
                 startOf(Math.clamp(millis, -FARTHEST_MILLIS, FARTHEST_MILLIS) - offsetMillis, id) + offsetMillis;
+    }
+
+    /**
+     * Gives the first date of the stretch that a date is in: of its bucket, but since the clocks were last changed. Unlike
+     * {@link #starts} it never falls as the date rises, even where clocks go back to an earlier bucket.
+     */
+    public LongUnaryOperator stretches() {
+        ZoneRules rules = ZoneId.of(zone).getRules();
+        return date -> {
+            long millis = Math.clamp(date, -FARTHEST_MILLIS, FARTHEST_MILLIS) - offsetMillis;
+            long start = startOf(millis, rules.getOffset(Instant.ofEpochMilli(millis)));
+            ZoneOffsetTransition change = rules.previousTransition(Instant.ofEpochMilli(millis + 1));
+            return offsetMillis
+                    + (change == null
+                            ? start
+                            : Math.max(start, change.getInstant().toEpochMilli()));
+        };
     }
 
     private long startOf(long millis, ZoneId id) {
