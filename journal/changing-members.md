@@ -25,7 +25,7 @@ So the newcomer votes from the first election, and the pause is that election. I
 
 - The first design used the process's start time as its ticket, and compared logs to find out whether a member held the last command. Fetching the state from whoever tells of the change is one path for all.
 - "A recovery needs no thought." A member with a disk from the lost timeline would have told the recovered ones of a later list. Seatings are now ordered by timeline first.
-- 2 of the first 60 random seeds never turned green. In the one that was traced, a broker was cut off while every member that it knew was replaced and turned off, and the other has the same kind of cut. Nodes now ask the members that they know for the list whenever their feed fails, and the manual says to keep a removed member running until the cluster is green.
+- 2 of the first 60 random seeds never turned green. In the one that was traced, a broker was cut off while every member that it knew was replaced and turned off, and the other has the same kind of cut. Nodes now ask the members that they know for the list whenever their feed fails, and the manual said to keep a removed member running until the cluster is green. That hid the fault, which was [mended later](bugs/hang-1330.md).
 - Removing a running member was refused, and the refusal was simply deleted. Logs of 0.2.0 hold commands, so one then replayed to another state. `OldLogTest` caught it, and the old rule is kept for those logs.
 
 ## What is left

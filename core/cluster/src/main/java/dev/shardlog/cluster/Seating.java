@@ -29,6 +29,11 @@ public record Seating(long version, int term, List<Address> members, List<Long> 
         return TimelineJump.timelineOf(version) == TimelineJump.timelineOf(state.version()) ? version : 0;
     }
 
+    /** Also if a recovery has since returned to the configured list. */
+    public static boolean wasEverChanged(ClusterState state) {
+        return state.values().containsKey(KEY);
+    }
+
     void storeIn(Draft draft) {
         draft.values().put(KEY, new Stored(version, Wire.encode(this)));
     }

@@ -280,6 +280,7 @@ public final class MetadataMember {
                     new Fitness(scope, network, consensus, feed, heartbeats));
 
             var _ = new Reseater(scope, network, consensus, feed, seats.members());
+            new Herald(scope, network, consensus, feed, seats.members()).startAfter(image.snapshot());
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {

@@ -46,9 +46,6 @@ final class FleetChanges {
     void turnOffThoseThatLeft() {
         cluster.names().stream()
                 .filter(name -> cluster.state().hasLeft(name) && !stage.holds(name))
-                // A removed member tells the nodes that were away where the metadata is now.
-                .filter(name -> cluster.roleOf(name) != Role.METADATA
-                        || cluster.trouble().isEmpty())
                 .forEach(cluster::turnOff);
     }
 

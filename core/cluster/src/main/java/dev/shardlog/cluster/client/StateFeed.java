@@ -12,6 +12,7 @@ import dev.shardlog.cluster.client.MemberSeeker.Served;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.feed.MetadataProtocol.NameMembers;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
@@ -113,6 +114,12 @@ final class StateFeed {
             }
             return copy.recent().poll(request.since());
         });
+        network.serve(NameMembers.class, named -> {
+            if (!reachable) {
+                tryAlso(members, named.members());
+            }
+            return Done.now();
+        });
     }
 
     List<Address> members() {
@@ -165,12 +172,14 @@ final class StateFeed {
         loop.detach(new MemberQueries(network, timings, members).listed().thenAccept(named -> {
             boolean isStranded = named.stream().anyMatch(other -> !members.contains(other)) && !reachable;
             if (state().version() == version && (version == 0 || isStranded)) {
-                members = Stream.concat(addressesIn(state()).stream(), named.stream())
-                        .distinct()
-                        .toList();
-                seeker.setMembers(members);
+                tryAlso(addressesIn(state()), named);
             }
         }));
+    }
+
+    private void tryAlso(List<Address> known, List<Address> named) {
+        members = Stream.concat(known.stream(), named.stream()).distinct().toList();
+        seeker.setMembers(members);
     }
 
     private @Nullable Address trustedRelay() {

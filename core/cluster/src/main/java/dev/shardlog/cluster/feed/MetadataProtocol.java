@@ -163,6 +163,10 @@ public final class MetadataProtocol {
     /** The members that one of them runs with. */
     public record MemberList(List<Address> members) {}
 
+    /** From the leader, to a node that is not up, and may know only members that have been replaced. */
+    @WireName("metadata.name-members")
+    public record NameMembers(List<Address> members) implements Request<Done> {}
+
     /** To any member, with or without a leader. It answers from its disk, or fails as {@code NOT_FOUND}. */
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}

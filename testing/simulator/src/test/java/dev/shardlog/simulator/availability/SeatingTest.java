@@ -14,6 +14,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -148,6 +149,46 @@ class SeatingTest {
         }
         cut.lift();
         scene.cluster.awaitGreen();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWhoseMembersAreAllTurnedOffIsFoundByTheNewOnes(boolean restarts) {
+        start(1, 3, 0);
+        Wires.Rule cut = scene.world.wires().isolate("broker-1");
+        if (restarts) {
+            scene.cluster.reboot("broker-1");
+        }
+        for (String old : FIRST) {
+            add();
+            remove(old);
+            scene.cluster.turnOff(old);
+        }
+        scene.runMillis(3000);
+        cut.lift();
+        scene.cluster.awaitGreen();
+    }
+
+    private void growWhileRestarting(int count) {
+        start(1, 1, 0);
+        List<String> newcomers = List.of(add(), add());
+        scene.world.runUntil(
+                Duration.ofMinutes(1),
+                "the next seating",
+                () -> Seating.versionIn(scene.cluster.member("metadata-1").state()) > 0);
+        newcomers.subList(0, count).forEach(scene.cluster::reboot);
+        awaitVoters(3);
+    }
+
+    @Test
+    void oneNewMemberMayRestartAsItGetsItsSeat() {
+        growWhileRestarting(1);
+    }
+
+    @Test
+    @KnownBug(id = "hang-1335", failsWith = "3 members vote")
+    void bothNewMembersMayRestartAsTheyGetTheirSeats() {
+        growWhileRestarting(2);
     }
 
     @Test
