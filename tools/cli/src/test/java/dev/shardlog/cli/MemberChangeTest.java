@@ -4,6 +4,8 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
@@ -66,10 +68,26 @@ class MemberChangeTest {
             }
             long written = feed.get();
             assertThat(NodeConfig.read(config).metadata()).containsOnlyKeys("metadata-4", "metadata-5", "metadata-6");
+            terminal.succeeds("add metadata"); // A spare.
 
             // On another machine, nobody would have changed its file.
             Files.writeString(config, firstList);
             terminal.succeeds("roll --force --seconds 120 writer-1 metadata-4");
+            await(api.refresh("shop"));
+            assertThat(await(api.count("shop", "{}"))).isEqualTo(written);
+
+            terminal.succeeds("down");
+            terminal.succeeds("recover");
+            terminal.succeeds("up");
+            // Now no member leads before a node has found it.
+            terminal.succeeds("down");
+            for (ClusterFile.Entry node : cluster.manifest().nodes()) {
+                if (node.role() != Role.METADATA) {
+                    Blueprint.relist(dir, node.name(), NodeConfig.read(config).metadata());
+                }
+            }
+            terminal.succeeds("up");
+            terminal.succeeds("remove metadata-4");
             await(api.refresh("shop"));
             assertThat(await(api.count("shop", "{}"))).isEqualTo(written);
         }

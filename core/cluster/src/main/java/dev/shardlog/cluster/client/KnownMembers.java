@@ -41,7 +41,9 @@ public final class KnownMembers {
 
     public void follow(Metadata metadata) {
         metadata.onChange(() -> {
-            if (Seating.versionIn(metadata.state()) != stored.version()) {
+            // A recovery returns to the list in the members' configuration, and this node's may still be the first one.
+            long version = Seating.versionIn(metadata.state());
+            if (version != 0 && version != stored.version()) {
                 stored = Seating.of(metadata.state());
                 byte[] bytes = Wire.encode(stored);
                 loop.detach(worker.run(() -> {

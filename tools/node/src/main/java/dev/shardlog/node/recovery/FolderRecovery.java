@@ -28,6 +28,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -116,21 +117,27 @@ public final class FolderRecovery implements AutoCloseable {
         }
     }
 
-    /** Any member's configuration, once all are known to be here and to agree. */
+    /** Any member's configuration, once all are known to be here and to agree. Those that are not on the list stay spares. */
     private Map.Entry<Path, NodeConfig> model() {
-        for (NodeConfig member : members.values()) {
-            if (!member.metadata().keySet().equals(memberDisks.keySet())) {
-                throw Failure.invalid(member.name() + " lists the members "
-                        + member.metadata().keySet()
-                        + ", and the folders here are those of " + memberDisks.keySet()
-                        + ". Each needs its folder, with or without data");
-            }
-        }
-        return members.entrySet().stream()
+        Map.Entry<Path, NodeConfig> first = members.entrySet().stream()
                 .findFirst()
                 .orElseThrow(() -> new Failure(
                         Failure.Kind.NOT_FOUND,
                         "the folder has neither a local cluster nor the folders of metadata members"));
+        for (NodeConfig member : members.values()) {
+            Set<String> listed = member.metadata().keySet();
+            if (!memberDisks.keySet().containsAll(listed)) {
+                throw Failure.invalid(
+                        member.name() + " lists the members " + listed
+                                + ", and the folders here are those of " + memberDisks.keySet()
+                                + ". Each needs its folder, with or without data. If the members have been changed, correct that list");
+            }
+            if (!listed.equals(first.getValue().metadata().keySet())) {
+                throw Failure.invalid(member.name() + " and " + first.getValue().name()
+                        + " list different members. Write the same list into each node.yaml");
+            }
+        }
+        return first;
     }
 
     private ClusterRecovery.Result carryOut(Declarations declared) throws IOException, InterruptedException {
