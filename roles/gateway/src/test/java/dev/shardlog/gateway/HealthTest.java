@@ -255,4 +255,12 @@ class HealthTest {
         });
         assertHealth(Color.YELLOW, "object-store-1 is down");
     }
+
+    @Test
+    void aSecondStoreCannotStopWhileTheLogIsOnBrokers() {
+        assertThat(served.api.canStop("object-store-2").join().reasons()).noneMatch(why -> why.contains("store"));
+        served.change(cluster -> cluster.down("object-store-1"));
+        assertThat(served.api.canStop("object-store-2").join().reasons())
+                .anyMatch(why -> why.startsWith("the object store needs 2 of"));
+    }
 }

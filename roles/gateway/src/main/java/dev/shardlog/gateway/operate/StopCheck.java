@@ -51,6 +51,7 @@ final class StopCheck {
             checkMembers();
             checkWriters();
             state.backends().values().forEach(this::checkBackend);
+            checkStores();
             state.layout().partitions().forEach(this::checkPartition);
         }
         List<String> away = state.settings().expected().keySet().stream()
@@ -145,16 +146,26 @@ final class StopCheck {
                 && segment.placement().holders().stream().noneMatch(holder -> remains(holder.name()));
     }
 
+    private boolean isInUse(BackendSpec backend) {
+        return state.shards().stream().anyMatch(shard -> Diagnosis.uses(shard, backend.name()));
+    }
+
     private void checkBackend(BackendSpec backend) {
-        if (state.shards().stream().noneMatch(shard -> Diagnosis.uses(shard, backend.name()))) {
+        if (!isInUse(backend)) {
             return;
         }
         List<String> servers = names(state.members(backend.servedBy()).stream()
                 .filter(server -> server.backend().equals(backend.name())));
         need(backend.quorum(), "backend '" + backend.name() + "'", servers, this::remains);
-        if (BundledStore.holds(state, backend.name())) {
+    }
+
+    /** Several stores are a quorum also while the log is on brokers, and hold its older part, snapshots and the archive. */
+    private void checkStores() {
+        List<String> stores = state.settings().expected(Role.OBJECT_STORE);
+        if ((stores.size() > 1 && stores.contains(node))
+                || state.backends().values().stream()
+                        .anyMatch(backend -> isInUse(backend) && BundledStore.holds(state, backend.name()))) {
             // Any two stores may share an object's three copies.
-            List<String> stores = state.settings().expected(Role.OBJECT_STORE);
             need(Math.max(1, stores.size() - 1), "the object store", stores, this::remains);
         }
     }
