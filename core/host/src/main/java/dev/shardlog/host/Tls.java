@@ -15,6 +15,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -108,6 +109,14 @@ public final class Tls {
     /** When the youngest of the authorities that it trusts began. */
     public Optional<Instant> newestAuthority() {
         return latestStart(contexts.trust().authorities().stream());
+    }
+
+    /** The same for all that trust the same authorities, in any order. */
+    public int authoritiesDigest() {
+        return contexts.trust().authorities().stream()
+                .distinct()
+                .mapToInt(each -> Arrays.hashCode(each.getSignature()))
+                .sum();
     }
 
     private static Optional<Instant> latestStart(Stream<X509Certificate> authorities) {

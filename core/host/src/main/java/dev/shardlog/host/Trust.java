@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.TrustManagerFactory;
-import javax.security.auth.x500.X500Principal;
 
 /** The certificate authorities whose word is taken for who is at the other end of a TLS connection. */
 public final class Trust {
@@ -34,18 +33,28 @@ public final class Trust {
         issuers.addAll(authorities);
         List<X509Certificate> path = new ArrayList<>(List.of(chain.getFirst()));
         while (!authorities.contains(path.getLast())) {
-            X500Principal wanted = path.getLast().getIssuerX500Principal();
+            X509Certificate step = path.getLast();
             // An issuer that has been renewed may be listed twice.
             Optional<X509Certificate> issuer = issuers.stream()
-                    .filter(candidate -> candidate.getSubjectX500Principal().equals(wanted))
+                    .filter(candidate -> hasSigned(candidate, step))
                     .max(Comparator.comparing(X509Certificate::getNotAfter));
             if (issuer.isEmpty()) {
                 break;
             }
-            issuers.removeIf(candidate -> candidate.getSubjectX500Principal().equals(wanted));
+            issuers.removeIf(candidate -> hasSigned(candidate, step));
             path.add(issuer.get());
         }
         return path;
+    }
+
+    /** An authority may keep its name when it gets a new key. */
+    private static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
+        try {
+            certificate.verify(issuer.getPublicKey());
+            return issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+        } catch (GeneralSecurityException otherKey) {
+            return false;
+        }
     }
 
     List<X509Certificate> authorities() {

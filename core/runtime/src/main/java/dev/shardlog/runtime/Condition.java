@@ -77,6 +77,9 @@ public record Condition(
 
     public static final String NEWEST_AUTHORITY = "newest_authority_s";
 
+    /** A digest of all the authorities that a node trusts, since one that is added need not be the youngest. */
+    public static final String AUTHORITIES = "authorities_digest";
+
     /** 1 for a metadata member that does not vote. */
     public static final String SPARE = "spare";
 

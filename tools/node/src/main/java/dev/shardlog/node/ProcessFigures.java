@@ -70,6 +70,9 @@ final class ProcessFigures {
                 .ifPresent(start -> figures.put(Condition.NEWEST_AUTHORITY, start.getEpochSecond()));
         credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
+            figures.put(
+                    Condition.AUTHORITIES,
+                    Integer.toUnsignedLong(credentials.tls().authoritiesDigest()));
             if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {
                 figures.put(Condition.CERTIFICATE_ENDED, 1L);
                 problems.add("its certificate ended at " + end + ", so no new connection to it or from it can be made");

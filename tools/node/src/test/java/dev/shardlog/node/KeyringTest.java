@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.Pem;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
 import dev.shardlog.node.config.Authority;
@@ -16,14 +17,22 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +172,32 @@ class KeyringTest {
         one.keyring.reload();
         assertThat(one.keyring.problems()).isEmpty();
         assertThat(tls.ownAuthority().orElseThrow()).isAfter(old);
+    }
+
+    @Test
+    void anAuthorityOfTheSameNameWithAnotherKeyIsNotItsOwn() throws Exception {
+        Peer one = new Peer("broker-1");
+        Tls tls = one.keyring.credentials().tls();
+        Instant old = tls.ownAuthority().orElseThrow();
+        int trusted = tls.authoritiesDigest();
+        X509Certificate first = Pem.certificates(dir.resolve("ca.pem")).getFirst();
+        KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        byte[] namesake = new JcaX509v3CertificateBuilder(
+                        first,
+                        BigInteger.ONE,
+                        Date.from(old.plusSeconds(1)),
+                        Date.from(first.getNotAfter().toInstant().plusSeconds(1)),
+                        first.getSubjectX500Principal(),
+                        keys.getPublic())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+                .getEncoded();
+
+        one.change(
+                OLD,
+                Files.readString(dir.resolve("ca.pem")) + "-----BEGIN CERTIFICATE-----\n"
+                        + Base64.getMimeEncoder().encodeToString(namesake) + "\n-----END CERTIFICATE-----\n");
+        assertThat(tls.authoritiesDigest()).isNotEqualTo(trusted);
+        assertThat(tls.ownAuthority()).contains(old);
     }
 
     @Test

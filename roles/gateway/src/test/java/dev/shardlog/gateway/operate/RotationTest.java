@@ -28,4 +28,17 @@ class RotationTest {
         assertThat(Rotation.stragglers(List.of(node("a", NEW, NEW), node("b", NEW, NEW))))
                 .isEmpty();
     }
+
+    private static NodeView trusting(String name, long digest) {
+        Map<String, Long> figures = Map.of(Condition.NEWEST_AUTHORITY, NEW, Condition.AUTHORITIES, digest);
+        return new NodeView(name, "broker", "", "up", "", 0, "", 0, "", figures);
+    }
+
+    @Test
+    void anAddedAuthorityCountsAlthoughItBeganEarlier() {
+        assertThat(Rotation.stragglers(List.of(trusting("a", 1), trusting("b", 2), trusting("c", 1))))
+                .containsExactly("the authorities in ca.pem of b are not those of the other nodes");
+        assertThat(Rotation.stragglers(List.of(trusting("a", 1), trusting("b", 1))))
+                .isEmpty();
+    }
 }
