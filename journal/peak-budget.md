@@ -121,3 +121,39 @@ An indexer pauses about once a second, for 13 ms at the median and 40 at p99. Ha
 **Not tried:** JDK 25's cache of method profiles, which brings compiling forward and does not lessen it; other collectors; and warming the idle backend, which would need a private service and bucket in each writer and object log.
 
 `worst-day.json` ran once at `e1d1543a`, and kept every promise. The brownout's longest wait was 988 ms of the 1,000 allowed, where earlier runs of such a fault had 900 to 950. **Its first fault missed,** with 1,064 ms.
+
+## Where it stands, at e75a2817
+
+The two scenarios ran in turn, three times each. No run broke a promise, the generator kept time, and **no shard moved unordered. No run passed every check.**
+
+| | Limit | `storefront-half.json` | `shop-day.json` |
+|---|---|---|---|
+| Starved, s | | 21, 3, 127 | 3, 2, 6 |
+| Worst shard there, ms | 250 | 444, 438, 1,351 | 333, 270, 405 |
+| Worst shard back, ms | 250 | 317, 661, 522 | 262, 233, 220 |
+| The same on objects with no switch | | 349, 276, 6,943 | 220, 211, 217 |
+| Acknowledgements' p99 on brokers, ms | 25 | 98, 39, 224 | 34, 30, 51 |
+| A price shows, p99, ms | 50 | 227, 109, 1,834 | 70, 50, 108 |
+| A write shows, the worst second's p99, s | 1 | 1.9, 4.5, 4.1 | 4.8, 4.1, 5.7 |
+| Queries' p99, ms | 50; 80 | 368, 266, infinite | Infinite, 3,940, 3,199 |
+| Failed queries, % | 0 | 0.33, 0.07, 11 | 1.3, 0.91, 0.76 |
+| Paced entries | 0 | 0, 1,799, 14,578 | 0, 2,630, 0 |
+| Cores of all nodes; the generator's | | 20.7, 20.0, 21.7; 3.5 to 3.8 | 18.2, 17.8, 19.0; 3.3 to 3.5 |
+
+| Cores in `storefront-half.json` | At the start, while it refused a tenth of the queries | Now, in the two runs that were least starved | Budget |
+|---|---|---|---|
+| Search workers | 4.5 | 4.3, 4.4 | 2.0 |
+| Applying | 3.6 | 2.3, 2.2 | 1.6 |
+| Gateways | 2.6 | 1.5, 1.8 | 0.9 |
+| Writers' loops | 1.9 | 2.0, 2.2 | 1.0 |
+| Inverting and merging | 2.0 | 2.3, 1.9 | 1.6 |
+| Object logs and the store | 1.8 | 1.6, 1.4 | 1.3 |
+| Indexers' loops | 1.3 | 1.7, 1.8 | 0.7 |
+| Brokers; the metadata | 1.3; 0.8 | 1.3; 0.8, 0.9 | 0.8; 0.3 |
+| Compilers and collectors, some of which the two rows of whole roles count too | 2.7 | 1.9, 1.6 | 1.8, with the rest |
+| **All nodes** | **23.2** | **20.7, 20.0** | **12** |
+
+- **Every query that `shop-day.json` failed was due in its first 15 s,** when compilers took 8 to 9 cores. The warm-up's script has no variants and no `multi_match`, which is the likely cause. At the peak, the median second's query p99 was 22 to 37 ms.
+- In `storefront-half.json` the dirty pages were flushed between 45 and 57 s in all three runs. In the first, the only failed queries fell just after that.
+- A host that takes 2% of the cores' time is enough to fail a tenth of the queries, so the load is still at the edge.
+- `worst-day.json` ran a second time on the same product, and passed. Its brownout took 783 ms, its first fault 903, and its last 3,963 of the 4,000 allowed.
