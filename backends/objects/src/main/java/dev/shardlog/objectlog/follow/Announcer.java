@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.follow;
 
+import dev.shardlog.objectlog.service.ServiceMessages.Announced;
 import dev.shardlog.objectlog.service.ServiceMessages.StoredNews;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -17,7 +18,7 @@ public final class Announcer {
     private static final int KEPT = 8;
 
     private final Loop loop;
-    private final Deque<Long> latest = new ArrayDeque<>();
+    private final Deque<Announced> latest = new ArrayDeque<>();
     private final List<Runnable> waiting = new ArrayList<>();
     private long announced;
 
@@ -25,9 +26,9 @@ public final class Announcer {
         this.loop = loop;
     }
 
-    public void announce(long sequence) {
+    public void announce(long sequence, int bytes) {
         announced++;
-        latest.addLast(sequence);
+        latest.addLast(new Announced(sequence, bytes));
         if (latest.size() > KEPT) {
             latest.removeFirst();
         }
@@ -43,8 +44,7 @@ public final class Announcer {
                 announced,
                 latest.stream()
                         .skip(Math.max(0, latest.size() - (announced - heard)))
-                        .mapToLong(Long::longValue)
-                        .toArray()));
+                        .toList()));
         if (heard < announced) {
             tell.run();
         } else {

@@ -5,6 +5,7 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.read.Selection;
 import dev.shardlog.objectlog.service.ServiceContext;
+import dev.shardlog.objectlog.service.ServiceMessages.Announced;
 import dev.shardlog.objectlog.service.ServiceMessages.AwaitStored;
 import dev.shardlog.objectlog.service.ServiceMessages.FollowedBlocks;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadFollowed;
@@ -49,6 +50,7 @@ public final class Follower {
 
     private final Set<Waiting> waiting = new LinkedHashSet<>();
     private int gets;
+    private long gettingBytes;
 
     /** While it {@code standsAside} it gets nothing, and keeps no reader waiting. */
     public Follower(ServiceContext context, Network network, BooleanSupplier standsAside) {
@@ -94,18 +96,18 @@ public final class Follower {
                         new AwaitStored(incarnation, heard),
                         Announcer.LONGEST_WAIT.multipliedBy(2)),
                 news -> {
-                    for (long sequence : news.sequences()) {
-                        load(Keys.shared(incarnation, sequence));
+                    for (Announced object : news.objects()) {
+                        load(Keys.shared(incarnation, object.sequence()), object.bytes());
                     }
                     follow(incarnation, news.announced());
                 },
                 failure -> loop.schedule(RETRY_PAUSE, () -> follow(incarnation, heard)));
     }
 
-    private void load(String key) {
+    private void load(String key, int bytes) {
         CompletableFuture<byte[]> first = new CompletableFuture<>();
-        get(key, first);
-        Loop.Timer second = loop.schedule(SECOND_GET_AFTER, () -> get(key, first));
+        get(key, bytes, first);
+        Loop.Timer second = loop.schedule(SECOND_GET_AFTER, () -> get(key, bytes, first));
         loop.when(
                 first.thenAccept(runs::add),
                 done -> {
@@ -115,11 +117,16 @@ public final class Follower {
                 damage -> {});
     }
 
-    private void get(String key, CompletableFuture<byte[]> first) {
-        if (gets < MOST_GETS && !standsAside.getAsBoolean()) {
+    /** Other zones upload at their own pace, however slow this one's gets are. So what does not fit is left out. */
+    private void get(String key, int bytes, CompletableFuture<byte[]> first) {
+        if (gets < MOST_GETS && gettingBytes + bytes <= context.tuning().shareBytes() && !standsAside.getAsBoolean()) {
             gets++;
+            gettingBytes += bytes;
             loop.when(
-                    context.bucket().get(key).whenComplete((found, error) -> gets--),
+                    context.bucket().get(key).whenComplete((found, error) -> {
+                        gets--;
+                        gettingBytes -= bytes;
+                    }),
                     found -> found.ifPresent(first::complete),
                     failure -> {});
         }

@@ -94,7 +94,10 @@ public final class ServiceMessages {
     public record AwaitStored(long incarnation, long heard) implements Request<StoredNews> {}
 
     @Compact
-    public record StoredNews(long announced, long[] sequences) {}
+    public record StoredNews(long announced, List<Announced> objects) {}
+
+    @Compact
+    public record Announced(long sequence, int bytes) {}
 
     /** See {@link dev.shardlog.loglet.Loglet#readNearby}. */
     @Compact

@@ -171,8 +171,8 @@ public final class UploadIntake implements Uploader.Listener {
     }
 
     @Override
-    public void put(long sequence) {
-        announcer.announce(sequence);
+    public void put(long sequence, int bytes) {
+        announcer.announce(sequence, bytes);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class Uploader {
     /** Hears the outcome of uploads. */
     interface Listener {
         /** This shared object is in the store, and has blocks that are not yet confirmed. */
-        void put(long sequence);
+        void put(long sequence, int bytes);
 
         /** These parts are durable, and any sealer will find them. */
         void stored(List<UploadBatch.Part> parts);
@@ -315,7 +315,7 @@ final class Uploader {
                     storeAnswered();
                     StoredObject stored = stored(table);
                     if (cargo.stream().anyMatch(unconfirmed::contains)) {
-                        listener.put(table.sequence());
+                        listener.put(table.sequence(), object.length);
                     }
                     if (!context.writesWindows()) {
                         fetcher.remember(stored, object);
