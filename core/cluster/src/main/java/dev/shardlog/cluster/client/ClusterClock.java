@@ -119,7 +119,14 @@ public final class ClusterClock {
 
     private Times times() {
         long now = nowMicros();
-        return new Times(loop.wallMicros(), medianMicros == UNSET ? null : now, Math.max(0, slow.nowMicros() - now));
+        long leadMicros = hasDatedAnything() ? Math.max(0, slow.nowMicros() - now) : 0;
+        return new Times(loop.wallMicros(), medianMicros == UNSET ? null : now, leadMicros);
+    }
+
+    /** The first host to join a new cluster gives all its clocks. If that one is ahead, no lead may remain from it. */
+    private boolean hasDatedAnything() {
+        return state.get().shards().stream()
+                .anyMatch(shard -> !shard.chain().segments().isEmpty());
     }
 
     /** What health should say of this node's own clock. */
