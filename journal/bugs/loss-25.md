@@ -88,3 +88,6 @@ It equals a new cluster, as do the folders that `init` wrote. The fix is to doub
 The second form is built, and health names the expected services.
 
 **Cost.** A new cluster takes no write until a service or an indexer runs, and has compared or has tried the bucket for 7 s. A service that has never joined cannot be declared lost.
+
+**On real processes** (a tester, a model; one run each, with a stand-in for S3). New clusters with one member and no indexer, and with three members, took no write until a service or only an indexer started, and did 5 s later.
+Started again on copies of `init`'s folders, both took none, and health named the archive. Health had advised a `declare-lost` that a new cluster cannot take, and now says what to start. `create` was not tried.

@@ -22,8 +22,14 @@ public final class ArchiveDoubt {
 
     /** In words for an operator. */
     public static Optional<String> reason(ClusterState state) {
-        return since(state) == 0
-                ? Optional.empty()
+        if (since(state) == 0) {
+            return Optional.empty();
+        }
+        return hasNoReaderYet(state)
+                ? Optional.of(
+                        "the cluster is new, or runs on its first files, so no writer or indexer joins until the metadata"
+                                + " has been compared with its archive in the bucket; start "
+                                + String.join(" or ", readers(state)))
                 : Optional.of("most metadata members have restarted" + (isOfCopy(state) ? " on copied folders" : "")
                         + ", so no writer or indexer joins until the metadata"
                         + " has been compared with its archive in the bucket, or after 'declare-lost' of "
@@ -70,12 +76,16 @@ public final class ArchiveDoubt {
         }
     }
 
+    private static boolean hasNoReaderYet(ClusterState state) {
+        return state.members().values().stream().noneMatch(ArchiveState::isKeptBy);
+    }
+
     /**
      * The first bucket's services that are not lost, or such indexers if there is none. A state that none has joined may be a new
      * cluster's, or the files that an old one began with, so it waits for the services that it expects.
      */
     private static List<String> readers(ClusterState state) {
-        if (state.members().values().stream().noneMatch(ArchiveState::isKeptBy)) {
+        if (hasNoReaderYet(state)) {
             return state.settings().expected(Role.OBJECT_LOG);
         }
         List<Member> users = state.members().values().stream()
