@@ -63,3 +63,9 @@ Standbys would be wasted on a cluster whose writers outrun one service. So a wri
 | Gets go to the writer's zone | Otherwise each get of a fresh write would pull its shard's last 100 ms across |
 
 In `ZoneReadsTest`, with S3's latency, under 5% of the polls between zones ask for blocks. A write is applied on a copy 17 ms after its acknowledgement at the median, and 73 ms at p99.
+
+## On real processes
+
+A tester, a model, ran two zones under a light load, and compared 93,000 acknowledged writes with the log, the documents and the replicas' digests. All were there, and no get or refreshed search was stale.
+The runs had uploaders killed or frozen in mid-switch (the longest write took 0.43 s), frozen followers, takeovers, both settings changed, objects of 0.6.0, `recover`, packs, and a flipped bit in a third of the bucket's answers.
+Slow downloads of large objects ended a follower ([crash-1280](bugs/crash-1280.md)). Damage at rest, standbys after an overload and the bytes saved between zones were not tried, and windows were not counted.
