@@ -42,3 +42,7 @@ new parts in `Append` and in the heartbeat. Without their marks, `FormatsTest` n
 
 A node could call its certificate old whenever it trusts a younger authority. But then any bundle of two authorities is yellow for good. So health compares the nodes with each other. A check that a node does not give up its own authority
 was written and taken out again: `TlsTrial` did that already.
+
+## A tester's trial
+
+A tester, a model, rolled three members, two brokers and a writer on one release under load, and no write failed. On real processes it found [wrong-1332](bugs/wrong-1332.md) in `can-stop`, and [wrong-1333](bugs/wrong-1333.md) in health's word on certificates. The other rules of `can-stop` were only read.
