@@ -11,3 +11,5 @@
 **Cost.** Such a store takes its first data some seconds after a node's start.
 
 **Tests.** In `LifecycleRulesTest`: `anOperatorAnswersForAStoreThatKeepsFailingTheQuestion`, and two wordings of `aHarmlessRuleIsNoObjection`. All three failed before.
+
+**Tried again** by a tester, a model, on real processes. A mock that gave 503, dropped the connection, cut its XML short or had a word for a number was let in within 5 s. One that never answered took 74 s. A harmful rule with a bad date was refused.

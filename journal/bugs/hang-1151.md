@@ -11,3 +11,5 @@
 **A wrong guess.** Two first tries passed, since the service stores a window some 30 s after its last write, and that put fetched the news.
 
 **Test.** `LiveCopyTest.aSleepLongBeforeAnOutageOfTheMetadataHoldsUpNoWrite`, which failed before.
+
+**Tried again** by a tester, a model, on real processes. Every node was frozen twice, and the metadata was killed 14 s later. A write was acknowledged at once. The service had archived metadata meanwhile, which may itself have fetched the news.

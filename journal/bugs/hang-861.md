@@ -13,3 +13,5 @@
 **Cost.** Writes meet such a bucket twice before the rollback, where steady nodes used to meet it once.
 
 **Tests.** `CrowdedSwitchTest.norDoHiccupsEveryFewSeconds`, and `GuardTest.aTargetThatStallsSoonAfterEachReturnIsRolledBack`.
+
+**Tried again** by a tester, a model, on real processes. A mock bucket took only small puts. With the service stalling 0.3 s in every 1.5 s, the switch was rolled back after 45 s; with the writer and a broker stalling too, after 12 s. No write failed.

@@ -15,3 +15,5 @@
 **Tests.** `LinkInDoubtTest.thatWriteNeedsNoNextOne` failed first. `RollTest.aWriteOfAnAbandonedRollIsAlsoReleasedOnceThatRollsSegmentHasIt` adds the takeover, and the Spin model has the new rule.
 
 **Wrong guess.** That any roll in doubt shows it. No cut can replace a roll whose link has been proposed.
+
+A tester, a model, read the fix and found no fault. It was not tried on real processes.

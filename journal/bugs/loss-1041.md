@@ -12,3 +12,5 @@ And a declaration that itself took the cluster past half of its fields, as a wil
 **Cost.** Such a second wait counts toward the plan's deadline.
 
 **Tests.** `EarlierWritesTest.itWaitsForTheIndexThatASwapBringsMeanwhile` and `CapacityTest.soDoesOneThatItselfMakesFieldsScarce` fail without the fix.
+
+**Tried again** by a tester, a model, on real processes. With the indexer paused, an alias was swapped, widened or lost its index while a mapping or settings waited. None of five overtook the write. Scarce fields were only read.

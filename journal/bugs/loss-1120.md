@@ -11,3 +11,5 @@
 **Cost.** None for requests.
 
 **Test.** `ZonesTest.aFormerGuestDeniesNothingWhenAZoneIsChangedBack`. On real processes, the same steps lost nothing with the fix, or with the zone left alone.
+
+**Tried again** by a tester, a model, on real processes. Three of five stores in turn started in another zone, died within 4 s, and came back in their own, twice with a restart of all. No read was wrong in 4,247 confirmed puts and deletes. It was one run, and a random load.

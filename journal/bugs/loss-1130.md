@@ -12,3 +12,5 @@ That refusal was too wide: `SpelledOutDefaultsTest` has the body that Spring Dat
 **Cost.** Two differences from OpenSearch. A program that gets with a read token and writes back with another still loses hidden fields, so it must get with a token that has both rights.
 
 **Tests.** `HiddenFieldsTest.aWriterThatPutsBackWhatItGotKeepsThem`, `WritesByQueryTest.aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing`.
+
+**Tried again** by a tester, a model, on real processes. Gets, updates and updates by query in 17 forms kept hidden fields. Of 27 deletions that also went to 0.6.0, one took more here: [loss-1340](loss-1340.md).

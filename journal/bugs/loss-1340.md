@@ -11,3 +11,5 @@
 **Cost.** A program that sets that client's batch size gets 400 until it sets `max_docs` too. Under 0.6.0 its deletions stopped after one batch. A limit of just 1000 still cannot be told from the default.
 
 **Test.** `WritesByQueryTest.aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing`, whose form with `_source` failed first. `SpelledOutDefaultsTest` keeps the default.
+
+On real processes, the same request now gets 400 and deletes nothing.

@@ -1,6 +1,6 @@
 # loss-856: a bundled store called a new object absent after faults on three disks
 
-**Fixed.** It is what [loss-17](loss-17.md) left. **Found by** a model, by reading. Shown in simulation, and not tried on real processes.
+**Fixed.** It is what [loss-17](loss-17.md) left. **Found by** a model, by reading. Shown in simulation.
 
 **How it showed.** A new object's headers were damaged on one bundled store, its other holder had an old disk, and a store had lost its inventory's root. The object read as absent, where the store should wait.
 
@@ -17,4 +17,6 @@ A file at or below any horizon that is left, or older than an entry of its key, 
 
 **Tests.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndLostRoots`, with one to three lost roots. `ChaosTest` demands that every run with rotting disks ends whole, and it does.
 
-A tester, a model, read the fix and its changed test, and found no fault. It was not tried on real processes.
+A tester, a model, read the fix and its changed test, and found no fault.
+
+**Tried again** by a tester, a model, on real processes. Beside an old disk, the new object's file was zeroed with three roots lost, and emptied with one lost. No store called it absent in 10 s, and it was read once the file was restored.

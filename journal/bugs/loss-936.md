@@ -1,6 +1,6 @@
 # loss-936: a resend of a made-up producer that 0.3.0 dropped gets 400
 
-It is what [loss-16](loss-16.md) left. **Found by** a model, by reading. Shown on the table alone, and not tried on real processes.
+It is what [loss-16](loss-16.md) left. **Found by** a model, by reading. First shown on the table alone.
 
 **How it shows.** 0.2.0 logged a request under a made-up id that is dated over ten years ahead. The cluster then ran 0.3.0, and the client resends the request now. It gets 400, which says that nothing is logged. Sent anew, its writes are doubled.
 
@@ -12,3 +12,5 @@ But a shard can tell whether it is old enough: its `Timeline` starts at 0 only i
 **Cost.** In a shard that 0.4.0 or an earlier release wrote to, an id that is dated over ten years ahead gets 410 for good. Either answer asks for a new producer. The format is unchanged.
 
 **Test.** `ProducerTableTest.aResendOfAMadeUpProducerThatWasDroppedWithoutATraceIsNotCalledUnlogged` makes an empty checkpoint in the layout of 0.3.0; that release did not write it.
+
+**Tried again** by a tester, a model, on real processes. 0.2.0 logged such a request, and 0.3.0 dropped its id and answered 400. This release answered 410, also after a switch and after its writer's restart.

@@ -15,4 +15,6 @@ If both were rewritten before that disk's first start, it and its configuration 
 
 **Test.** `ProcessListTest.aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone`.
 
-A tester, a model, read the fix and its changed test, and upgraded real stores of 0.6.0, which had no mark. The shortened list was not tried on real processes.
+A tester, a model, read the fix and its changed test, and upgraded real stores of 0.6.0, which had no mark.
+
+**Tried again** by a tester, a model, on real processes. A store that had missed a put refused a list of itself alone: by its mark with a damaged root and with none, and by `endpoints` without the mark too.

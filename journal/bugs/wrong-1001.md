@@ -18,3 +18,5 @@
 **Tests.** `WritesByQueryTest`, `OddOptionsTest`.
 
 **Checked by** a tester, a model, on real processes. 22 sets of options went to `_update_by_query` and `_delete_by_query` on both servers. Where both took one, the same documents were left, except that with `slices` OpenSearch rounds `max_docs` down.
+
+A second tester, a model, sent about 40 searches and analyses to real processes of 0.6.0 and of this release. Those of the table's refusals that it sent named their option, and the sound forms beside them were still taken.

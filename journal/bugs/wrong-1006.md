@@ -16,3 +16,5 @@ If a machine is frozen with both of its clocks, nothing in it can tell before it
 
 **Test.** `LagTest.aPauseCountsAsLagUntilItsWritesAreSearchable` failed first in both forms. It reported 200 ms after a pause, and did not notice a suspension. No real machine was suspended.
 `SearchFiguresTest.anIndexerThatStartsAgainLagsByTheAgeOfWhatItHasYetToApply` failed first too.
+
+**Tried again** by a tester, a model, on real processes. After pauses of 6 and 12 s, `lag_millis` showed them, and a restarted indexer showed the age of what it replayed. None of 11,215 answers was older than its header or its `max_staleness`. No machine was suspended.

@@ -12,3 +12,5 @@ A shard with no writes, and a takeover every minute, never forgets. Nothing is l
 **Fix.** Owners commit the running time of an idle shard, from which outages are left out: [idle time](../idle-time.md) has the options and the cost.
 
 **Tests.** `DeletionAgeTest.itAgesWhileTheShardIsIdleBeforeATakeover` failed first. `idleTimeAddsUpAcrossTakeovers` holds both ends of the 60 s, and `anHeirTakesNeitherAnEarlierNorALaterOutageOfTheBucketForIdleTime` guards against wrong-780.
+
+**Tried again** by a tester, a model, on real processes. Each of two writers was killed once in the idle minute. An older version got 409 at 55 s, and 201 at 72 s.

@@ -31,3 +31,5 @@ It was not kept, because it delays writes while the metadata is away, even in an
 | Just after it fell silent, in a deleted index | 49 ms | 250 ms |
 
 **Tests.** `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone` failed first. The three tests after it add keys and aliases, a gateway that cannot confirm, and an index that has returned.
+
+**Tried again** by a tester, a model, on real processes. A gateway was cut off while indexes were deleted and made again, and returned with the metadata paused. Plain, keyed, aliased and bulk deletes got the right 404 or a 503. Peers relay the metadata, so the gateway may not have been stale by then.

@@ -14,3 +14,5 @@
 `anIdleShardsDeadBucketDoesNotAgeIt` failed first, and `itsAgeTakesNoPositionAndThenTheClusterGoesQuiet` shows that the probes end.
 
 **A slip.** The first form of the fix also asked an unwritable log for its segment, which would have stopped the writer. Reading caught it a minute later.
+
+**Tried again** by a tester, a model, on real processes. A mock bucket refused only puts for 72 s, in which both writers were killed. The idle shards on it still refused all 22 older versions, while one on brokers had forgotten.
