@@ -50,9 +50,11 @@ final class Spares {
         next.values().stream().filter(spare -> !reached.contains(spare)).forEach(this::tryOut);
     }
 
+    /** Only this cluster serves its routes for this token. Behind a tunnel, another server may have the address. */
     private void tryOut(Endpoint spare) {
-        var _ = spare.send(spare.request("GET", "/", Map.of(), new byte[0]), TRIAL_TIMEOUT, true, true, () -> true)
-                .thenRun(() -> reached.add(spare));
+        var trial = spare.request("GET", "/_log/routes", Map.of(), new byte[0]);
+        var _ = spare.send(trial, TRIAL_TIMEOUT, true, true, () -> true)
+                .thenApply(response -> response.status() == 200 && reached.add(spare));
     }
 
     /** Puts those that may answer after the client's own that may, and before those that are suspect. */

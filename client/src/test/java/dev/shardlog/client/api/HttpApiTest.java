@@ -55,7 +55,7 @@ class HttpApiTest {
                 changes.add(call.method() + " " + call.uri() + " as of "
                         + call.headers().get(MetadataVersion.HEADER));
             }
-            requests.addAndGet(call.uri().equals("/") ? 0 : 1);
+            requests.addAndGet(call.uri().equals("/") || call.uri().equals("/_log/routes") ? 0 : 1);
             onRequest.run();
             if (answersProbes && call.uri().equals("/")) {
                 return completedFuture(GREEN);
@@ -132,6 +132,20 @@ class HttpApiTest {
             loop.schedule(Duration.ofSeconds(2), () -> own.late.complete(GREEN));
             assertThat(api.health().join().status()).isEqualTo(Health.Color.GREEN);
             assertThat(unreachable.requests).hasValue(0);
+        }
+    }
+
+    /** Behind a tunnel or a mapped port, a writer's address can be that of quite another server. */
+    @Test
+    void doesNotTakeAStrangersNotFoundForTheClustersAnswer() {
+        Node own = new Node(null);
+        Node stranger = new Node(Reply.of(404, "text/plain", new byte[0]));
+        try (HttpApi api = api(own)) {
+            api.fallBackOn(List.of("http://127.0.0.1:" + stranger.server.port()));
+            loop.sleep(Duration.ofMillis(500)).join();
+            own.onRequest = () -> loop.schedule(Duration.ofMillis(500), () -> own.late.complete(GREEN));
+            assertThat(api.search("shop", "{}").join()).isNotNull();
+            assertThat(stranger.requests).hasValue(0);
         }
     }
 
