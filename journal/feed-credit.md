@@ -15,10 +15,34 @@ The writer no longer holds entries, and no longer guesses which senders are feed
 | Usual load, of the copies' speed | Tolerated | A flood keeps |
 |---|---|---|
 | None | 2.5 s of work | 1.2 s |
-| 2% | 0.6 s | 40 ms |
-| An eighth or more | 2.5 s | 0.16 to 1.2 s |
+| 2% | 0.6 s, or 0.09 s of a sudden flood | 40 ms |
+| An eighth to a third | 2.5 s | 50 ms |
 
 So a large burst on a lightly loaded partition is still paced, at its copies' full speed. Tolerating 2.5 s there would hold every price and get for that long whenever a reload begins.
+
+## Fresh prices again
+
+A tester, a model, put back the limits of the two pacers' tests. Seven cases failed, of which five now pass; two are [hang-1310](bugs/hang-1310.md).
+
+| Against the model copies | Limit | First credit | Now |
+|---|---|---|---|
+| Backlog in a flood on a load of a tenth, and of a third, of the speed | 0.1 s | 0.2 and 0.6 s | Within it |
+| The same from the start of a flood on a very light load | 0.1 s | 0.33 to 0.45 s | Within it |
+
+- **Beyond 1.5 times the usual load, feeds get only what keeps the backlog at 50 ms.** Up to that, the longer aim holds, so copies that are slow for want of CPU still get their usual load.
+- **A sudden flood on a light load is limited as it is taken,** with no wait for a report. Without the word "sudden", a halt of the copies would pace a light load too.
+
+The price is that more bursts on light loads are paced, at the copies' speed, as the surge limit did.
+
+Real processes on three cores: six feeds on 130 writes a second, one run each. The host was far busier during the first, so this shows no gain by itself.
+
+| | Feeds' writes a second | Price's p99 in the first 5 s, and the next 15 s | Failed queries |
+|---|---|---|---|
+| First credit | 740 | 3.5 s, 5.2 s | 0.9% |
+| Now | 1,940 | 0.34 s, 0.75 s | None |
+
+In both, one copy was then stopped half of the time. Another flood met a paused copy, a writer killed in mid-switch and a stalled store. Every promise held, and no query failed.
+A till waited 2.1 s once, ten seconds after the killed writer was started again, which was not traced.
 
 ## Measured
 

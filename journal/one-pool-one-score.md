@@ -60,6 +60,11 @@ Real processes on three cores that also ran the generator: two indexers, 80,000 
 
 With cold indexers and a step from 25 to 900 a second, the pool at ordinary priority served 64 a second and the old workers 181. All but the runs of "before" also have other changes of the same day.
 
+## Tested
+
+A tester, a model, paused a copy under a flood, and killed a zone in mid-switch, on real processes and three starved cores. No answer was wrong, and no query failed while they were away; in the zone's run 6% were refused, in an overload before the kill.
+Counting messages again showed [hang-1311](bugs/hang-1311.md).
+
 ## Not built
 
 - **Slots for inverting and merging.** A merge holds its slot for seconds and cannot be interrupted, so searches would wait behind it for longer than the kernel makes them. Delaying a job saves none of its work: only [pacing the feeds](feed-credit.md) does.

@@ -10,3 +10,5 @@ Opening again also began the wait for the field anew.
 **Fix.** An overtaking replica waits at a gap. Only a gap that it meets on going back shows a loss.
 
 **Test.** `OvertakingLimitsTest.aGapBeyondASkippedWriteIsCrossedInItsTurn` fails without it.
+
+A tester, a model, read the fix and found no fault. It was not tried on real processes.

@@ -30,6 +30,17 @@ public final class FeedCredit {
 
     private static final double AIM_USUAL_S = 1.25;
 
+    /** A sudden flood on a light load gets far less: a second of that load for each so many writes a second that it has. */
+    private static final double USUAL_PER_TOLERATED_S = 100;
+
+    private static final double LEAST_TOLERATED = 500;
+
+    /** Prices wait behind a flood, so it may keep only this much work. */
+    private static final double FRESH_S = 0.05;
+
+    /** Freshness never costs feeds this many times the usual load, since on full cores no rate would achieve it. */
+    private static final double ASSURED_TIMES = 1.5;
+
     /** Added to the usual load of a whole partition, which may be next to none. */
     private static final double LEAST_USUAL_PER_S = 100;
 
@@ -65,6 +76,11 @@ public final class FeedCredit {
     private double reserve;
     private double usualPerS;
     private double steadyS;
+    private double toleratedSuddenly = Double.POSITIVE_INFINITY;
+
+    /** The writes lately taken beyond what may be learnt as usual, up to two seconds of the usual load. */
+    private double sudden;
+
     private long taken;
     private double room;
     private long updatedNs;
@@ -105,12 +121,16 @@ public final class FeedCredit {
     }
 
     /** Counts writes that are logged, or have a turn. Feeds make up for small changes, but not for ever. */
-    void take(int writes, boolean small) {
+    void take(int writes, boolean small, long nowNs) {
         taken += writes;
         room -= writes;
         if (limited) {
             reserve -= small && credit <= 0 ? writes : 0;
             credit -= small && credit < -rate * NOTABLE_S ? 0 : writes;
+        } else if (!small && (double) taken > toleratedSuddenly) {
+            // By the next report, prices would wait behind all that the feeds have ready.
+            refill(nowNs);
+            judge(true, nowNs);
         }
     }
 
@@ -154,6 +174,7 @@ public final class FeedCredit {
         sound = copies.values().stream().filter(copy -> copy.isSound(nowNs)).toList();
         if (sound.isEmpty()) {
             limited = false;
+            toleratedSuddenly = Double.POSITIVE_INFINITY;
             // With no writes the copies are not asked, so the next ones may be a flood's first.
             room = copies.isEmpty() || taken > 0 ? Double.POSITIVE_INFINITY : 0;
             learn(false, nowNs);
@@ -163,18 +184,25 @@ public final class FeedCredit {
         List<Copy> indexers = serving(copy -> copy.indexing);
         double usual = usual();
         double backlog = -slower(appliers, copy -> -copy.applying.backlog());
-        room = Math.min(slower(appliers, copy -> copy.applying.room()), TOLERATED_USUAL_S * usual - backlog);
+        toleratedSuddenly = Math.max(
+                share * LEAST_TOLERATED, Math.min(TOLERATED_USUAL_S, usual / share / USUAL_PER_TOLERATED_S) * usual);
+        double tolerated = sudden > usual ? toleratedSuddenly : TOLERATED_USUAL_S * usual;
+        room = Math.min(slower(appliers, copy -> copy.applying.room()), tolerated - backlog);
         boolean textFloods = slower(indexers, copy -> copy.indexing.isFlooded() ? 0 : 1) == 0;
         // One full buffer stops only that copy, which its applying then shows.
         boolean full = slower(indexers, copy -> copy.isShortOfRoom ? 1 : 0) == 1;
         boolean floods = textFloods
                 || full
-                || backlog > TOLERATED_USUAL_S * usual
+                || backlog > tolerated
                 || slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0;
         speed = Math.max(LEAST_PER_S, slower(appliers, copy -> copy.applying.bestSpeed()));
         judge(floods, nowNs);
         followsIndexing = limited && (followsIndexing || textFloods || full);
-        rate = slower(appliers, copy -> copy.applying.rate(AIM_USUAL_S * usual));
+        // A young average has yet to reach the load.
+        double assuredPerS = ASSURED_TIMES * usual / (1 - StrictMath.exp(-steadyS / USUAL_MEMORY_S));
+        rate = Math.min(
+                slower(appliers, copy -> copy.applying.rate(AIM_USUAL_S * usual)),
+                Math.max(assuredPerS, slower(appliers, copy -> copy.applying.rate(FRESH_S * copy.applying.speed()))));
         hasFreshCopy = !full && appliers.stream().anyMatch(copy -> copy.applying.isWithinAim(AIM_USUAL_S * usual));
         if (followsIndexing) {
             rate = Math.min(
@@ -200,7 +228,11 @@ public final class FeedCredit {
 
     /** In writes a second. It is infinite with no steady load, since nobody then waits behind a backlog. */
     private double usual() {
-        return steadyS < STEADY_AFTER_S ? Double.POSITIVE_INFINITY : usualPerS + share * LEAST_USUAL_PER_S;
+        return isSteady() ? usualPerS + share * LEAST_USUAL_PER_S : Double.POSITIVE_INFINITY;
+    }
+
+    private boolean isSteady() {
+        return steadyS >= STEADY_AFTER_S;
     }
 
     /** @param prompt whether the copies keep up with what was taken, so that it may count as usual */
@@ -208,6 +240,9 @@ public final class FeedCredit {
         double stepS = seconds(nowNs - updatedNs);
         writtenNs = taken > 0 ? nowNs : writtenNs;
         double silentS = seconds(nowNs - writtenNs);
+        sudden = isSteady()
+                ? Math.clamp(sudden + (double) taken - MOST_LEARNT_TIMES * usual() * stepS, 0, 2 * usual())
+                : 0;
         if (prompt || silentS > STEADY_OUTLASTS_S) {
             double learnt = stepS == 0 ? 0 : Math.min((double) taken, MOST_LEARNT_TIMES * usual() * stepS);
             usualPerS = usualPerS * StrictMath.exp(-stepS / USUAL_MEMORY_S) + learnt / USUAL_MEMORY_S;

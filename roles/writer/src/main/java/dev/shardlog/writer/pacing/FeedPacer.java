@@ -72,7 +72,7 @@ public final class FeedPacer {
 
     /** For a turn, and for a logged entry that had none. */
     public void take(OwnedShard shard, int writes, boolean small) {
-        shard.credit.take(writes, small);
+        shard.credit.take(writes, small, loop.awakeNs());
         if (shard.credit.needsNews()) {
             pollSoon();
         }

@@ -3,6 +3,7 @@ package dev.shardlog.writer.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
+import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ class FeedCreditTest {
     private static final int STEPS_PER_SECOND = 1000 / STEP_MS;
     private static final int SPEED = 10_000;
     private static final int LIGHT = 200;
+    private static final int VERY_LIGHT = 50;
     private static final int ENTRY_WRITES = 10;
 
     private static final class Replica {
@@ -80,7 +82,7 @@ class FeedCreditTest {
     private boolean offer(int writes, boolean small) {
         boolean admitted = credit.admits(small, nowNs());
         if (admitted) {
-            credit.take(writes, small);
+            credit.take(writes, small, nowNs());
             tail += writes;
         }
         return admitted;
@@ -164,16 +166,83 @@ class FeedCreditTest {
         setSpeed(SPEED);
         feed(SPEED / 2, 2);
         assertThat(turnedAway).isZero();
+        assertThat(credit.isLimited()).isFalse();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, SPEED / 10, SPEED / 2})
-    void aFloodGetsTheCopiesSpeedAndLeavesThemLittleBehind(int usual) {
+    @CsvSource({"0, 1300", "1000, 100", "3333, 100", "5000, 1300"})
+    void aFloodGetsTheCopiesSpeedAndLeavesThemLittleBehind(int usual, long mostBehindMs) {
         feed(usual, 20);
-        feed(3 * SPEED, 20);
+        feed(3 * SPEED, 15);
         first.worstBacklog = 0;
         assertThat(feed(3 * SPEED, 600)).isBetween(SPEED * 95L / 100, SPEED * 101L / 100);
-        assertThat(first.worstBacklog).isLessThan(SPEED * 13L / 10);
+        assertThat(first.worstBacklog).isLessThan(SPEED * mostBehindMs / 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SPEED, SPEED * 8 / 10})
+    void floodsOnAVeryLightLoadNeverPutACopyATenthOfASecondBehind(int secondsSpeed) {
+        second.appliesPerSecond = secondsSpeed;
+        feed(VERY_LIGHT, 20);
+        for (int flood = 0; flood < 2; flood++) {
+            assertThat(feed(3 * SPEED, 60)).isGreaterThan(secondsSpeed * 95L / 100);
+            feed(VERY_LIGHT, 3);
+            assertThat(credit.isLimited()).isFalse();
+        }
+        assertThat(second.worstBacklog).isLessThan(secondsSpeed / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SPEED / 10, SPEED / 2})
+    void theUsualLoadIsFreeAgainAfterASurgeThoughTheCopiesHaveBecomeSlow(int usual) {
+        feed(usual, 20);
+        delayMs = 250;
+        feed(3 * SPEED, 2);
+        assertThat(credit.isLimited()).isTrue();
+        feed(usual, 4);
+        assertThat(credit.isLimited()).isFalse();
+    }
+
+    @Test
+    void aLightLoadIsNotPacedForCopiesThatHaltForSeconds() {
+        feed(LIGHT, 20);
+        setSpeed(0);
+        feed(LIGHT, 2);
+        setSpeed(SPEED);
+        feed(LIGHT, 5);
+        assertThat(turnedAway).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "hang-1310", failsWith = "writes behind")
+    void aFloodOnAnIdlePartitionLeavesTheCopiesUnderASecondBehind() {
+        feed(3 * SPEED, 620);
+        assertThat(tail - first.applied).as("writes behind").isLessThan(SPEED);
+    }
+
+    @Test
+    @KnownBug(id = "hang-1310", failsWith = "still limited")
+    void aLoadThatFollowsAFinishedFloodMeetsNoLimit() {
+        feed(3 * SPEED, 20);
+        feed(0, 1);
+        assertThat(credit.isLimited()).as("still limited").isFalse();
+    }
+
+    @Test
+    void aFirstLoadKeepsItsPaceOnCopiesThatAreStarvedOfCpu() {
+        delayMs = 1000;
+        alwaysBusy = true;
+        feed(3 * SPEED, 60);
+        assertThat(feed(3 * SPEED, 60)).isGreaterThan(SPEED * 40L / 100);
+    }
+
+    @Test
+    void onlyABacklogOfSecondsIsAReasonToAskEarly() {
+        feed(SPEED, 10);
+        offer(SPEED, false);
+        assertThat(credit.needsNews()).isFalse();
+        offer(14 * SPEED, false);
+        assertThat(credit.needsNews()).isTrue();
     }
 
     @Test
@@ -273,10 +342,9 @@ class FeedCreditTest {
 
     @Test
     void aCopyThatStandsStillSlowsNoFlood() {
-        feed(LIGHT, 20);
+        feed(VERY_LIGHT, 20);
         second.appliesPerSecond = 0;
         feed(3 * SPEED, 5);
-        first.worstBacklog = 0;
         assertThat(feed(3 * SPEED, 30)).isGreaterThan(SPEED * 95L / 100);
         assertThat(first.worstBacklog).isLessThan(SPEED / 10);
     }

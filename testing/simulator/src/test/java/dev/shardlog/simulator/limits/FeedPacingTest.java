@@ -70,11 +70,15 @@ class FeedPacingTest {
         assertThat(figure("paced_entries")).isZero();
         List<String> feeds = Stream.generate(this::newProducer).limit(12).toList();
         feeds.forEach(feed -> http.persist("POST /shop/_append", request(feed, 1, 400), feedAnswers::add));
-        scene.runMillis(350);
+        scene.world.runUntil(Duration.ofMillis(350), "the surge begins", () -> !feedAnswers.isEmpty());
         CompletableFuture<Http.Answer> change = new CompletableFuture<>();
         http.send("POST /shop/_append", request(till, 41, 1), change::complete);
+        CompletableFuture<Http.Answer> get = new CompletableFuture<>();
+        http.send("GET /shop/_doc/0", "", get::complete);
         scene.runMillis(50);
         assertThat(change).isCompletedWithValueMatching(Http.Answer::isOk);
+        assertThat(get).isCompletedWithValueMatching(Http.Answer::isOk);
+        assertThat(feedAnswers.size()).as("feeds that have passed").isLessThan(10);
 
         scene.until("the feeds are answered", () -> feedAnswers.size() == feeds.size());
         assertThat(feedAnswers).allMatch(Http.Answer::isOk);
