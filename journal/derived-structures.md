@@ -25,3 +25,6 @@ These were settled by argument, and the other options were not built. Refreshing
 - A build reads files outside the guard of a search. So its failure is kept, and thrown in the next search that asks, which is treated as if it had met the damage itself.
 
 `DerivedTest` failed when a structure was given to a pinned view with later values, and when missed changes were overlooked.
+
+A tester, a model, ran one history of writes and searches on 0.6.0 and on this engine, as real processes, with up to 135,000 products in two or three partitions, and heaps from 256 MiB to 2 GiB. Heap counts showed every kind of structure in use.
+Of 6,100 answers, only those of [wrong-1291](bugs/wrong-1291.md) differed. Damaged files during a build were only read about.

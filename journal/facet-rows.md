@@ -87,3 +87,5 @@ The profile is flat. A third of a shop's matches come from queries that need sev
 In small partitions the cost is each segment's lookups and each bucket's key, so fewer segments would gain most. Tallies could skip the counts of rare brands by a bound, for an estimated tenth of the facets.
 
 `RepeatedFacetsTest` failed with each of seven mechanisms broken: taking rows out of a tally, unknown rows in a tally, changed documents in built rows, later changes in live rows and in codes, and the refreshing of rows and of planes.
+
+A tester, a model, found [wrong-1290](bugs/wrong-1290.md) and [wrong-1291](bugs/wrong-1291.md) on real processes. Otherwise facets equalled those of 0.6.0, also of floats at edges, dynamic numbers and nested objects. Under 2,000 writes a second, each bucket's count equalled that of its documents as read from the columns.

@@ -79,3 +79,5 @@ No step of a text search is over 6% now. Not built:
 | Quicker first uses of a description's word, which are 8% of the mix with variants | Half of that |
 
 `RankedSearchTest` compares first hits and drafts with a ranking of all matches, on two partitions that keep changing. It failed with each of four parts broken.
+
+A tester, a model, compared hits, scores and their order with 0.6.0 on real processes, for many kinds of scored query with sorts, deep pages and points in time, between rounds of writes. They were equal.

@@ -38,6 +38,8 @@ The prototype gained 2.8 times on `filter` and 8.9 on `sorted`, and this gains 1
 `SummarizedSearchTest` compares a finder that has summaries with one that joins, on two partitions, with three threads, on old and new views, while writes and merges go on.
 It failed with each of these broken: the correction of filters, that of sorts, and the lowest band's check.
 
+A tester, a model, found filters and sorts equal to those of 0.6.0 on real processes, two levels deep too. While variants changed, each search that held a summary against a join of the same view agreed, also with a heap of 256 MiB.
+
 ## Not covered
 
 Sums and averages, sorts by keywords, two varying ranges, and conditions with phrases, prefixes or `exists` still join.
