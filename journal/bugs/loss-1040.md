@@ -38,4 +38,4 @@ Not taken: each source slows down its own wall clock. Three sources that were ea
 **Tests.** In `FieldOrderTest`, `alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate` and `alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack` failed before the change. `ClusterClockTest` has the median.
 `alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` show what is left.
 
-**On real processes,** a tester (a model) found that one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). A wrong clock in a running cluster, and after a full restart, was only read.
+**On real processes,** a tester (a model) found that one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). With that fix, a wrong host that started first left none, also with three members or after a full stop. A clock that goes wrong in a running cluster was only read.
