@@ -20,3 +20,4 @@ They are not mixed with its own, since a read in another zone costs money. `Http
 On real processes with a tiny load, no query failed while a zone was killed for 12 s. An earlier run had overloaded its three cores before the kill, and failed no query from 3 s after it.
 
 A tester, a model, found by reading that any answer passed the trial. Behind a tunnel, another server at a writer's address could so have its 404 taken for a missing document. The trial now needs a 200 from `/_log/routes`. A mock server showed it, in `HttpApiTest`.
+On real processes, a writer with the wrong certificates then answered `/readyz` with 503.
