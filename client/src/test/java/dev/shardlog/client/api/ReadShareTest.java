@@ -3,6 +3,7 @@ package dev.shardlog.client.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,7 +34,7 @@ class ReadShareTest {
         List<ReadShare> clients =
                 Stream.generate(() -> new ReadShare(0)).limit(4).toList();
         Deque<Long> lastTenthOfASecond = new ArrayDeque<>();
-        int taken = 0;
+        int[] takenBySecond = new int[10];
         for (long nowNs = 0; nowNs < 10_000 * MILLI; nowNs += MILLI / 10) {
             while (!lastTenthOfASecond.isEmpty() && lastTenthOfASecond.getFirst() < nowNs - 100 * MILLI) {
                 lastTenthOfASecond.removeFirst();
@@ -44,11 +45,13 @@ class ReadShareTest {
                     client.end();
                     lastTenthOfASecond.add(nowNs);
                     client.hear(lastTenthOfASecond.size() > 250 ? HttpApi.BUSY : "", nowNs);
-                    taken += nowNs < 2000 * MILLI ? 0 : 1;
+                    takenBySecond[(int) (nowNs / (1000 * MILLI))]++;
                 }
             }
         }
-        assertThat(taken / 8).isBetween(2000, 2600);
+        assertThat(takenBySecond[0]).as("while they slow down from 32,000").isBetween(2500, 9000);
+        assertThat(Arrays.stream(takenBySecond).skip(1))
+                .allSatisfy(taken -> assertThat(taken).isBetween(2050, 2500));
     }
 
     @Test
