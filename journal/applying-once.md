@@ -69,3 +69,10 @@ Columns are 22% of a write, mostly misses of the cache, and two of a price chang
 Fetching rows takes 15%, whole documents 13%, patches 10% and installing 10%.
 
 Inverting and merging were profiled, and only counting an ASCII text's bytes was changed. Compressing texts is 14% of the two, and files 10%, of which about half is for files that live for an instant. The rest is spread thinly.
+
+## What a tester tried
+
+A tester, a model, sent the same 15,000 or more odd writes to real clusters of the earlier code, and to ones that changed to this code halfway. Outcomes, sources, filters, sorts and facets all agreed with the code just before these changes. From 0.6.0 they differed only where 0.7.0 means to: in versions after a deletion, and in refusing to sort huge whole numbers as doubles.
+Two copies with heaps of 256 MiB each matched a model after half a million changes, kills and an emptied disk, once on the files of 0.6.0. The kills were not timed to hit an install.
+
+A merge's marks are not counted in the heap's plan, and neither are its places and keys. That did no harm with 2 million small documents in 256 MiB under price changes. Larger merges were not tried.

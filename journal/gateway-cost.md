@@ -108,3 +108,8 @@ On 32 quiet cores, with the client's change, the shared reads, the gets and the 
 The indexers' loops rose from 1.35 to 1.65, against a budget of 0.7, while failed queries fell from 9 to 22% to under 3%. `Homes` and the trimming came after those runs.
 
 No one part of those loops is large. Encoding answers is the largest, at a fifth of the Java samples. It could move to the worker that has the hits in its cache.
+
+## What a tester tried
+
+A tester, a model, checked about 20,000 gets and searches on real processes against what had been acknowledged before each. There were hot ids, `_mget`s of up to nine, alias swaps, index drops and a switch, while writers were paused or killed, and indexers and the metadata paused or slowed. None was stale.
+At 300 reads a second, the Java client failed none when its busiest writer was paused or killed, twice each. The worst waited 1.1 s. `Homes` was in use in one run, and its moves were only read.
