@@ -78,7 +78,20 @@ An idle node's time went to waking up with cold caches, and a quarter of a membe
 With four writers, two object logs and no indexers, that took 1.00 cores to 0.66, and 3,800 wake-ups a second to 3,000, in one run each. The two changes were not measured apart. Knocks were answered, and no longer refused, only afterwards.
 
 Firing on the nominal multiples would cut some pauses short, and a tick that asks whether a period has passed would then skip a turn. So every period is stretched by a 32nd, and no pause is shorter than before.
-Silences are measured by the clock and are unchanged, but a limit that counts ticks grows by up to 3%: 12 ms of the leader's 400 for a writer that answers no probe. The grid is the monotonic clock's, so nodes on different machines do not send their heartbeats together.
+Silences are measured by the clock and are unchanged. Two limits count ticks, and at first grew by up to 3%: the leader's 400 ms for a writer that answers no probe, and the 8 s before a slow disk is reported. Their timers now keep off the grid (`Loop.everyExactly`). The grid is the monotonic clock's, so nodes on different machines do not send their heartbeats together.
+
+## What a tester tried
+
+A model ran these once each on real processes, under a load of appends, and compared the log with the acknowledgements. Nothing was lost or doubled.
+
+| Change | Tried |
+|---|---|
+| The overlap | Brokers' syncs took 10 ms, and then their receipts hung and were dropped. A member's notes were 1 to 6 writes ahead of the acknowledged, so it was reached. All nodes were killed before or after the cut, and one disk returned empty or old. Also rolls, switches, and killed or paused writers beside hung receipts |
+| The same, with real power losses | `testing/promises/run.py power` with 10 ms added to each sync: three losses, and two emptied brokers. It failed only its limits on time: seven answers were up to 0.85 s late, while 18 nodes starved on five cores |
+| Kept files | Notes were deleted, replaced, emptied and swapped, and the files had every acknowledged position 0.35 s later. Deleted receipts left their mark. Receipts and notes that swapped names with data files cost nothing |
+| Notes of 0.6.0 | Only they knew of the last write, and all brokers returned old. The shard waited and named the note, and went on with the latest disks |
+
+Eleven cases of damaged and limping disks from earlier releases passed too. The epoch's start in a rebuild and the paced prefetch were only read. Whether these loads met the beat was not checked. A lost zone's takeover has grown slower for [another reason](bugs/hang-1320.md).
 
 ## What is left
 

@@ -9,6 +9,7 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
@@ -71,6 +72,21 @@ class FencingTest {
         scene.registry.trim(appender.segment());
         scene.until("the late object is deleted", scene::isClean);
         assertThat(scene.bucket.keys("fences/")).hasSize(registryAnswers ? 0 : 1);
+    }
+
+    @Test
+    @KnownBug(id = "hang-1320", failsWith = "the wait for a fence")
+    void aSealTurnsToAnotherServiceAsSoonAsItsHolderIsJudgedDown() {
+        scene.write(1, appender);
+        hideTheHolderFromTheSealer();
+        CompletableFuture<Long> sealed = scene.loglet(appender).findTail();
+        scene.pass(20);
+        scene.services.kill("log-0");
+
+        long waited = scene.millisFor(() -> scene.until(
+                "a fence", () -> scene.registry.isFenced(scene.holder(appender).incarnation())));
+        assertThat(waited).as("the wait for a fence").isLessThan(100);
+        assertThat(scene.world.await(sealed)).isEqualTo(1);
     }
 
     @Test
