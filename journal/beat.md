@@ -91,7 +91,7 @@ A model ran these once each on real processes, under a load of appends, and comp
 | Kept files | Notes were deleted, replaced, emptied and swapped, and the files had every acknowledged position 0.35 s later. Deleted receipts left their mark. Receipts and notes that swapped names with data files cost nothing |
 | Notes of 0.6.0 | Only they knew of the last write, and all brokers returned old. The shard waited and named the note, and went on with the latest disks |
 
-Eleven cases of damaged and limping disks from earlier releases passed too. The epoch's start in a rebuild and the paced prefetch were only read. Whether these loads met the beat was not checked. A lost zone's takeover has grown slower for [another reason](bugs/hang-1320.md).
+Of 16 older cases of damaged and limping disks, 14 passed. Two never reached their fault, since they no longer find their writes' bytes in the objects. The epoch's start in a rebuild and the paced prefetch were only read. Whether these loads met the beat was not checked. A lost zone's takeover has grown slower for [another reason](bugs/hang-1320.md).
 
 ## What is left
 
