@@ -75,3 +75,13 @@ These were tried in `FeedPacingTest`, whose copies differ in speed by about two,
 
 - **Speed for each second of CPU,** reported by the copies. On a starved host it overstates what a copy can do.
 - **Credit by index,** which [hang-304](bugs/hang-304.md)'s 429s need. Reports carry one position for a shard.
+
+## What is still looser than the tests that it replaced
+
+A second reader, a model, compared them after the old limits had been put back.
+
+- Two limits that passed are now [hang-1310](bugs/hang-1310.md).
+- A busy partition's unpaced burst of three times is tested for 1 s, not 2, and a flood on a very light load for twice 60 s, not 600.
+- Small changes' reserve is five or six times as large, and the case of an unrelated delay has a base load of 2%, not 0.5.
+- The checks of the surge queue went with it: its longest wait of 400 ms, and its order of refusals.
+- `FeedPacingTest`'s surge probes at the first feed's answer, not at 350 ms, which is easier.

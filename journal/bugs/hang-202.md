@@ -114,3 +114,8 @@ The host took CPU from the first of the new runs. The generator ran late in thos
 
 More workers halved the failed queries in each pair, so that commit is a likely cause of those. The waits got no better, and that commit had ended [pauses in an overload of searches](../search-window.md), which were not timed again. So it stays.
 The nodes also need 12% more CPU than those of 0.5.0 at half this load, which probably starts the overload sooner.
+
+## What its test still shows
+
+A second reader, a model, noted that `aLoadThatFullCoresHaveServedIsServedAgainAfterASlowSpell` slows only workers of the lowest priority, which searches no longer use. So it now shows only that searches are not lowered in an overload.
+Searches always have a quarter of applying's weight, and no test models that. The evidence for it is [the whole cluster's runs](../peak-budget.md).
