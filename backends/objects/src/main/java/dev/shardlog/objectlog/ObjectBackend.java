@@ -67,6 +67,9 @@ public final class ObjectBackend implements Backend {
     /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
     private final LinkedHashMap<SegmentId, Long> sealed = new LinkedHashMap<>();
 
+    /** The services that were not up at the last look. */
+    private final Set<String> down = new TreeSet<>();
+
     private long overloadedNs;
 
     /** For a node that is in no zone. */
@@ -88,6 +91,7 @@ public final class ObjectBackend implements Backend {
             }
         });
         loop.every(loop.timings().serviceProbe(), this::tick);
+        registry.onChange(this::abortCallsToTheDown);
     }
 
     /** Only the shards of a service that cannot take them are dealt again: to a standby, or else to all zones. */
@@ -264,6 +268,18 @@ public final class ObjectBackend implements Backend {
         return link;
     }
 
+    /** A lost zone's writer is judged down just before its service, so a takeover's seal has already gone to that service. */
+    private void abortCallsToTheDown() {
+        for (Registry.Server server : registry.servers()) {
+            ServiceLink link = links.get(server.holder());
+            if (RecoveryOwners.isUp(server)) {
+                down.remove(server.name());
+            } else if (down.add(server.name()) && link != null) {
+                loop.execute(link::abortCalls);
+            }
+        }
+    }
+
     private void tick() {
         new LinkedHashMap<>(links).forEach((holder, link) -> {
             link.follow(registry.servers());
@@ -382,6 +398,7 @@ public final class ObjectBackend implements Backend {
     }
 
     private boolean hasBetter(Registry.Server server, List<Registry.Server> line, Predicate<ServiceLink> fit) {
-        return !qualifies(server, fit) && line.stream().anyMatch(each -> qualifies(each, fit));
+        Predicate<Registry.Server> isStillFit = each -> !down.contains(each.name()) && qualifies(each, fit);
+        return !isStillFit.test(server) && line.stream().anyMatch(isStillFit);
     }
 }

@@ -75,7 +75,6 @@ class FencingTest {
     }
 
     @Test
-    @KnownBug(id = "hang-1320", failsWith = "the wait for a fence")
     void aSealTurnsToAnotherServiceAsSoonAsItsHolderIsJudgedDown() {
         scene.write(1, appender);
         hideTheHolderFromTheSealer();

@@ -12,6 +12,7 @@ import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.SharedChore;
 import dev.shardlog.objectlog.service.Slices;
+import dev.shardlog.objectlog.service.Stragglers;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -58,6 +59,7 @@ public final class BucketScan {
     private final SharedChore refreshing;
     private final SharedChore searching;
     private final SharedChore rereading;
+    private final Stragglers stragglers;
 
     /** The objects whose tables cannot be had, and why. Nothing is known of what they hold. */
     private final NavigableMap<Long, String> unreadable = new TreeMap<>();
@@ -82,6 +84,7 @@ public final class BucketScan {
         this.offload = context.offload();
         this.store = store;
         this.fences = fences;
+        this.stragglers = new Stragglers(loop);
         this.catalog = new ObjectIndex(incarnation);
         this.watermark = new WatermarkRecord(registry, catalog);
         this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
@@ -167,6 +170,8 @@ public final class BucketScan {
      */
     private NavigableSet<Long> unreadFrom(long sequence) {
         unreadable.keySet().removeIf(catalog::knows);
+        // One get of an object can meet damage while another finds it sound.
+        unreadable.keySet().removeIf(each -> catalog.knows(each) || catalog.hasDeleted(each));
         return presence.incarnation() == catalog.incarnation()
                 ? new TreeSet<>()
                 : unreadable.navigableKeySet().tailSet(sequence, true);
@@ -298,7 +303,7 @@ public final class BucketScan {
         Boolean known = sinceFence.get(sequence);
         return known != null
                 ? completedFuture(known)
-                : loadTable(sequence).thenApply(found -> {
+                : stragglers.twiceIfLast(() -> loadTable(sequence)).thenApply(found -> {
                     sinceFence.put(sequence, found);
                     return found;
                 });

@@ -5,6 +5,7 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.BucketQueue;
+import dev.shardlog.objectlog.service.Stragglers;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Fences {
     private final Bucket bucket;
     private final BucketQueue store;
     private final Registry registry;
+    private final Stragglers stragglers;
     private boolean registryIsPrompt = true;
 
     public Fences(Loop loop, Bucket bucket, Registry registry) {
@@ -30,10 +32,11 @@ public final class Fences {
         this.bucket = bucket;
         this.store = new BucketQueue(loop, bucket, 4);
         this.registry = registry;
+        this.stragglers = new Stragglers(loop);
     }
 
     CompletableFuture<Done> raise(long incarnation) {
-        return store.putInReserve(Keys.fence(incarnation), CONTENTS)
+        return stragglers.twiceIfLast(() -> store.putInReserve(Keys.fence(incarnation), CONTENTS))
                 .thenCombine(registry.fence(incarnation), (one, other) -> Done.DONE);
     }
 

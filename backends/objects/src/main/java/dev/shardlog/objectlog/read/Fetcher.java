@@ -11,6 +11,7 @@ import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
+import dev.shardlog.objectlog.service.Stragglers;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class Fetcher {
     private final ServiceContext context;
     private final BucketQueue store;
     private final BucketQueue urgent;
+    private final Stragglers stragglers;
     private final RecentRuns recentRuns;
     private final ObjectCache recent;
     private final ObjectCache old;
@@ -62,6 +65,7 @@ public final class Fetcher {
         this.context = context;
         this.recentRuns = new RecentRuns(context.tuning().windowBytes() * 9 / 4);
         this.store = store;
+        this.stragglers = new Stragglers(loop);
         this.urgent = new BucketQueue(
                 loop, context.bucket(), URGENT_WIDTH, loop.timings().storeRead());
         this.maxLoadingBytes = context.tuning().shareBytes();
@@ -134,7 +138,7 @@ public final class Fetcher {
         byte[] kept = old.get(name);
         return (kept != null
                         ? completedFuture(Optional.of(kept))
-                        : queue(read.urgent()).get(extent.object().key, extent.at(), extent.bytes()))
+                        : get(read.urgent(), queue -> queue.get(extent.object().key, extent.at(), extent.bytes())))
                 .thenCompose(range -> context.copy(
                                 extent.bytes(), () -> range.map(bytes -> blocks(read.segment(), extent, bytes, 0)))
                         .thenApply(blocks -> {
@@ -145,8 +149,8 @@ public final class Fetcher {
                         }));
     }
 
-    private BucketQueue queue(boolean isUrgent) {
-        return isUrgent ? urgent : store;
+    private CompletableFuture<Optional<byte[]>> get(boolean isUrgent, Function<BucketQueue, CompletableFuture<Optional<byte[]>>> call) {
+        return isUrgent ? stragglers.twiceIfLast(() -> call.apply(urgent)) : call.apply(store);
     }
 
     /** What is sound in one copy of a run. A copy that is gone has nothing. */
@@ -173,7 +177,7 @@ public final class Fetcher {
         loading.put(object.key, whole);
         Runnable start = () -> {
             loadingBytes += object.bytes;
-            loop.when(queue(isUrgent).get(object.key), whole::complete, whole::completeExceptionally);
+            loop.when(get(isUrgent, queue -> queue.get(object.key)), whole::complete, whole::completeExceptionally);
         };
         if (isUrgent) {
             queuedLoads.addFirst(start);
