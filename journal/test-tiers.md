@@ -32,3 +32,9 @@ At first three upgrades ran in one JVM. In one of two runs a node then found its
 Each JVM again starts one cluster at a time, as it always had.
 
 **Result.** 973 s on 32 cores at f6e17cfd, with about three of them taken by other work, and 899 s at 409c72cc with none. Both had the upgrades in one JVM.
+
+## Detached clusters starve the other tests
+
+In two runs, `StorefrontsTest` and then `StockClientsTest` had a bulk request fail. Beside 130 busy processes, three runs of the second passed, so load alone was a wrong guess.
+The second failure came while four classes restarted clusters whose nodes each have a session. Linux shares the cores evenly among sessions, so all other tests together got about one node's share.
+The runner no longer runs stock clients beside such classes. The tests themselves are unchanged.

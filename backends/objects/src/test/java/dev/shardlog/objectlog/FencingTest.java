@@ -9,7 +9,6 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;

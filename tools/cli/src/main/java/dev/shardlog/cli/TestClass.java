@@ -51,6 +51,16 @@ record TestClass(Path module, String name, String source) {
         return module.endsWith("simulator") && !mentions("outside");
     }
 
+    /** Whether it starts nodes as {@code up} does, each in a session of its own. */
+    boolean detachesNodes() {
+        return source.contains("\"up ") || source.contains("\"up\"") || source.contains("RecoverFixture");
+    }
+
+    /** Whether it runs stock clients, which fail if a whole cluster stands still for seconds. */
+    boolean runsStockClients() {
+        return source.contains("ClientsUnderSwitch");
+    }
+
     /** Whether it lets its tests run side by side. */
     boolean isConcurrent() {
         return source.contains("@Execution(");

@@ -50,6 +50,13 @@ record TestJvm(List<TestClass> classes) {
         return classes.getFirst().module();
     }
 
+    /** Linux shares the cores evenly among sessions, so a few detached clusters that start leave all other tests one core together. */
+    boolean starves(TestJvm other) {
+        return module().equals(other.module())
+                && classes.stream().anyMatch(TestClass::detachesNodes)
+                && other.classes.stream().anyMatch(TestClass::runsStockClients);
+    }
+
     boolean isSimulated() {
         return classes.getFirst().isSimulated();
     }

@@ -60,7 +60,7 @@ final class TestRun {
         return true;
     }
 
-    /** Empty if every class that is left has a full module. The threads that fill that module will run them. */
+    /** Empty if every class that is left waits for others of its module. Their threads will run it. */
     private synchronized Optional<TestJvm> take() {
         Optional<TestJvm> next = waiting.stream().filter(this::hasRoom).findFirst();
         next.ifPresent(waiting::remove);
@@ -69,6 +69,9 @@ final class TestRun {
     }
 
     private boolean hasRoom(TestJvm test) {
+        if (running.stream().anyMatch(other -> other.starves(test) || test.starves(other))) {
+            return false;
+        }
         return test.isSimulated()
                 || running.stream()
                                 .filter(other -> other.module().equals(test.module()))

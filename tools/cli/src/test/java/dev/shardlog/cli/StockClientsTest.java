@@ -77,7 +77,8 @@ class StockClientsTest {
         BulkResponse written = client.bulk(bulk.build());
         assertThat(written.items())
                 .hasSize(BATCH)
-                .allSatisfy(item -> assertThat(item.status()).isEqualTo(201));
+                .allSatisfy(item ->
+                        assertThat(item.status()).as(() -> item.toJsonString()).isEqualTo(201));
         SearchResponse<Product> found = client.search(
                 search -> search.index("java")
                         .query(query ->

@@ -36,7 +36,8 @@ public final class Fences {
     }
 
     CompletableFuture<Done> raise(long incarnation) {
-        return stragglers.twiceIfLast(() -> store.putInReserve(Keys.fence(incarnation), CONTENTS))
+        return stragglers
+                .twiceIfLast(() -> store.putInReserve(Keys.fence(incarnation), CONTENTS))
                 .thenCombine(registry.fence(incarnation), (one, other) -> Done.DONE);
     }
 

@@ -149,7 +149,8 @@ public final class Fetcher {
                         }));
     }
 
-    private CompletableFuture<Optional<byte[]>> get(boolean isUrgent, Function<BucketQueue, CompletableFuture<Optional<byte[]>>> call) {
+    private CompletableFuture<Optional<byte[]>> get(
+            boolean isUrgent, Function<BucketQueue, CompletableFuture<Optional<byte[]>>> call) {
         return isUrgent ? stragglers.twiceIfLast(() -> call.apply(urgent)) : call.apply(store);
     }
 
