@@ -37,4 +37,4 @@ Each JVM again starts one cluster at a time, as it always had.
 
 In two runs, `StorefrontsTest` and then `StockClientsTest` had a bulk request fail. Beside 130 busy processes, three runs of the second passed, so load alone was a wrong guess.
 The second failure came while four classes restarted clusters whose nodes each have a session. Linux shares the cores evenly among sessions, so all other tests together got about one node's share.
-The runner no longer runs stock clients beside such classes. The tests themselves are unchanged.
+The runner no longer runs stock clients beside such classes. The tests themselves are unchanged. **That cause is not confirmed:** one run beside 30 busy sessions passed too. Both tests now print the failed items.
