@@ -69,3 +69,20 @@ In `ZoneReadsTest`, with S3's latency, under 5% of the polls between zones ask f
 A tester, a model, ran two zones under a light load, and compared 93,000 acknowledged writes with the log, the documents and the replicas' digests. All were there, and no get or refreshed search was stale.
 The runs had uploaders killed or frozen in mid-switch (the longest write took 0.43 s), frozen followers, takeovers, both settings changed, objects of 0.6.0, `recover`, packs, and a flipped bit in a third of the bucket's answers.
 Slow downloads of large objects ended a follower ([crash-1280](bugs/crash-1280.md)). Damage at rest, standbys after an overload and the bytes saved between zones were not tried, and windows were not counted.
+
+## Measured, on full cores
+
+`storefront-half.json` ran with `cluster.zones` of 3 at `adefebd2`, on 32 cores that ran nothing else. The defaults ran in turn with `compression=false` and `zone_reads=writers`. Both had steps 2 and 3, which were not timed alone. The figures are of seconds 56 to 74, on objects.
+
+| | Steps 1 and 4 off | The defaults |
+|---|---|---|
+| Crossings of a byte, with queries and resends | 4.5, 4.7, 4.6 | 1.43, 1.26, 1.60 |
+| Dollars a month, at 100,000 writes and 2,500 queries a second | 14,284, 14,216, 13,636 | 5,732, 5,276, 6,147 |
+| PUTs a second | 184, 157, 146 | 132, 130, 132 |
+| Cores of the object logs | 2.0, 1.8, 1.8 | 2.8, 2.8, 2.8 |
+| Cores of the writers | 3.6, 3.9, 4.0 | 4.5, 4.1, 4.3 |
+| Acknowledgements' p99, s | 4.6, 6.7, 1.4 | 8.8, 0.6, 3.9 |
+| Failed queries in the whole run, % | 7.8, 8.4, 4.5 | 9.2, 2.1, 15.1 |
+
+**The aim of 0.5 crossings is not shown, nor are those for waits.** All six runs were overloaded, on brokers too, where [the same scenario without `zones`](peak-budget.md) had nearly held at an earlier commit. We did not trace whether the clients' zones or the later commits caused that.
+An overloaded cluster resends, sends searches across zones, and misses its followers, so these crossings are an upper bound. The two steps cost about 1.4 cores. They stay on, since the checks fail with or without them; that needs another look once the peak holds.
