@@ -64,6 +64,9 @@ def main(report_file, folder=None):
         print("warnings:", warnings(pathlib.Path(folder)))
     for column in ("ack_p99_ms", "query_p99_ms", "cpu_cores.all.compilers"):
         print(f"{column}:", over_time(report.get("seconds", []), column))
+    for column in sorted({name for second in report.get("seconds", []) for name in second}):
+        if column.startswith("stage_ms."):
+            print(f"{column}:", over_time(report["seconds"], column))
     print(cores(metrics, "cpu_cores."))
     print(cores({name: value for name, value in metrics.items() if name.startswith("generator_cpu_cores")}, ""))
     print(checks(report))

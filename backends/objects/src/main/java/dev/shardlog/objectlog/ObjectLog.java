@@ -139,7 +139,8 @@ public final class ObjectLog {
                             intake().isStalled() ? STALLED : "",
                             Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()),
                             problems)
-                    .with(context.putPace().figures(), List.of());
+                    .with(context.putPace().figures(), List.of())
+                    .with(intake().figures(), List.of());
             presence.report(
                     packer == null
                             ? own

@@ -6,6 +6,7 @@ import dev.shardlog.bucket.Impose;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.StageTime;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class Imposer {
 
     private final Loop loop;
     private final long[] counts = new long[Operation.values().length];
+    private final StageTime puts = new StageTime("store_put");
     private Impose imposed;
     private long lateBytes;
 
@@ -47,6 +49,11 @@ final class Imposer {
         return Done.now();
     }
 
+    /** What puts took, without the latency that is imposed. */
+    StageTime puts() {
+        return puts;
+    }
+
     @SuppressWarnings("EnumOrdinal")
     long count(Operation operation) {
         return counts[operation.ordinal()];
@@ -57,6 +64,9 @@ final class Imposer {
         counts[operation.ordinal()]++;
         long startNs = loop.nowNs();
         return attempt(operation, requestBytes, work).thenCompose(reply -> {
+            if (operation == Operation.PUT) {
+                puts.add(loop.nowNs() - startNs);
+            }
             long leftNs = drawLatencyNs(operation, requestBytes + reply.body().length) - (loop.nowNs() - startNs);
             return leftNs <= 0
                     ? completedFuture(reply)

@@ -88,6 +88,7 @@ public final class ObjectStore {
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));
         }
+        imposer.puts().report(figures);
         return new Condition(node.trouble(), figures, node.problems());
     }
 }

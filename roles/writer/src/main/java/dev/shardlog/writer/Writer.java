@@ -307,6 +307,8 @@ public final class Writer {
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
         pacer.report(figures);
+        intake.report(figures);
+        witnesses.report(figures);
         List<Integer> silent = silentShards();
         List<String> problems = new ArrayList<>(tables.report(figures));
         if (!silent.isEmpty()) {

@@ -18,6 +18,7 @@ import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.StageTime;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public final class UploadIntake implements Uploader.Listener {
     private final Map<Long, Long> waitingBytes = new HashMap<>();
 
     private final Trigger answering;
+    private final StageTime appends = new StageTime("upload");
     private List<Waiting> waiting = new ArrayList<>();
     private int waitingBlocks;
 
@@ -92,6 +94,13 @@ public final class UploadIntake implements Uploader.Listener {
         return uploader.freeBytes() < 2 * marginBytes
                 && catalog.runs() < maxRuns
                 && !(uploader.isRefused() && isStalled());
+    }
+
+    public Map<String, Long> figures() {
+        Map<String, Long> figures = new HashMap<>();
+        appends.report(figures);
+        uploader.report(figures);
+        return figures;
     }
 
     public Announcer announcer() {
@@ -245,6 +254,7 @@ public final class UploadIntake implements Uploader.Listener {
         waiting = new ArrayList<>();
         for (Waiting append : before) {
             if (append.update()) {
+                appends.add(loop.nowNs() - append.arrivedNs);
                 waitingBlocks -= append.owners.length;
                 waitingBytes.computeIfPresent(
                         append.sender, (same, bytes) -> bytes == append.bytes ? null : bytes - append.bytes);

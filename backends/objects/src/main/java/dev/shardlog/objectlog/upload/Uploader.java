@@ -18,6 +18,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.StageTime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,7 +71,11 @@ final class Uploader {
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
     private final DirectoryWriter directories;
+    private final StageTime gathering = new StageTime("upload_gather");
+    private final StageTime flying = new StageTime("upload_flight");
+    private final StageTime checking = new StageTime("upload_check");
     private @Nullable UploadBatch filling;
+    private long fillingSinceNs;
     private long unconfirmedBytes;
 
     private long uploadingBytes;
@@ -125,11 +130,16 @@ final class Uploader {
     void add(UploadingSegment segment, Block block, boolean inReserve) {
         if (filling == null || filling.bytes() >= tuning.objectBytes() || filling.isInReserve() != inReserve) {
             filling = new UploadBatch(inReserve);
+            fillingSinceNs = loop.nowNs();
             unconfirmed.add(filling);
         }
         filling.add(segment, block);
         unconfirmedBytes += block.size();
         armFlush();
+    }
+
+    void report(Map<String, Long> figures) {
+        List.of(gathering, flying, checking).forEach(stage -> stage.report(figures));
     }
 
     void tick() {
@@ -285,6 +295,7 @@ final class Uploader {
             parts.addAll(batch.wanted());
             batch.sent(loop.nowNs());
             if (batch.equals(filling)) {
+                gathering.add(loop.nowNs() - fillingSinceNs);
                 filling = null;
             }
         }
@@ -324,7 +335,9 @@ final class Uploader {
                     if (nextSequence - table.sequence() > Watermark.STRAGGLERS) {
                         throw Failure.retryable("an upload took so long that a scan may not look for it");
                     }
-                    return fences.check(catalog.incarnation(), tailsWith(cargo));
+                    long storedNs = loop.nowNs();
+                    return fences.check(catalog.incarnation(), tailsWith(cargo))
+                            .whenComplete((isFenced, error) -> checking.add(loop.nowNs() - storedNs));
                 });
         loop.when(
                 fenced.whenComplete((isFenced, error) -> {
@@ -409,6 +422,7 @@ final class Uploader {
             if (unconfirmed.contains(batch)) {
                 parts.addAll(batch.wanted());
                 hedging.earn(batch.bytes());
+                flying.add(loop.nowNs() - batch.firstSentAtNs());
                 forget(batch);
             }
         }

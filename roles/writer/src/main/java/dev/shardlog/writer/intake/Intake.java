@@ -8,6 +8,7 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.TurnRequest;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.StageTime;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.writer.WriterTuning;
 import dev.shardlog.writer.names.AliasFence;
@@ -19,6 +20,7 @@ import dev.shardlog.writer.shard.OwnedShards;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ public final class Intake {
     private final Trigger send;
     private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
     private final ArrayDeque<Reply> withNews = new ArrayDeque<>();
+
+    private final StageTime appends = new StageTime("append");
 
     private long refusals;
     private long keys;
@@ -168,6 +172,10 @@ public final class Intake {
         return keys;
     }
 
+    public void report(Map<String, Long> figures) {
+        appends.report(figures);
+    }
+
     public long heldBytes() {
         return budget.heldBytes();
     }
@@ -201,7 +209,11 @@ public final class Intake {
     private void sendNews() {
         long nowNs = loop.nowNs();
         while (!withNews.isEmpty()) {
-            withNews.removeFirst().send(nowNs);
+            Reply reply = withNews.removeFirst();
+            reply.send(nowNs);
+            if (reply.isFinished()) {
+                appends.add(nowNs - reply.arrivedNs);
+            }
         }
     }
 }

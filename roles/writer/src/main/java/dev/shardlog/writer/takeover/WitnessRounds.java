@@ -8,6 +8,7 @@ import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.StageTime;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ public final class WitnessRounds {
     private final String self;
     private final Witness own;
     private final Trigger beginning;
+    private final StageTime rounds = new StageTime("witness");
     private Map<ShardLog, Long> durable = new LinkedHashMap<>();
 
     /** The nodes whose last note failed or took too long, with the time when they were last told. */
@@ -68,6 +70,10 @@ public final class WitnessRounds {
     public void add(ShardLog log, long position) {
         durable.put(log, position);
         beginning.request();
+    }
+
+    public void report(Map<String, Long> figures) {
+        rounds.report(figures);
     }
 
     private void begin() {
@@ -247,6 +253,7 @@ public final class WitnessRounds {
 
         private void finish() {
             over = true;
+            rounds.add(loop.awakeNs() - beganNs);
             underWay = false;
             standIns = Set.copyOf(synced);
             if (timer != null) {

@@ -31,6 +31,9 @@ public record BySecond(Stage stage, Queries queries, Switches switches, Gauges g
                 "unordered_moves",
                 each(second -> new Figure.Worst(switches.unorderedMoves(second, second + 1, Set.of()))));
         all.put("attempts_per_write", each(second -> gauges.attemptsPerWrite(second, second + 1)));
+        for (String name : gauges.stages().names()) {
+            all.put("stage_ms." + name, each(second -> gauges.stages().meanMs(name, second, second + 1)));
+        }
         all.put("generator_late_p99_ms", quantiles(0.99, List.of(lateness)));
         all.put("generator_cpu_cores", each(second -> new Figure.Total(gauges.ownCoreSeconds(second, second + 1))));
         for (String role : gauges.coreSeconds(0, 1).keySet()) {

@@ -42,6 +42,7 @@ public final class Gauges {
     private final Counter writes = new Counter();
     private final Map<String, Counter> threadMicros = new ConcurrentSkipListMap<>();
     private final Map<String, Counter> ownThreadMicros = new ConcurrentSkipListMap<>();
+    private final StageTimes stages = new StageTimes();
     private final Optional<Nodes> processes;
     private double threadsReadS = Double.NEGATIVE_INFINITY;
 
@@ -97,6 +98,7 @@ public final class Gauges {
             crossedQueryBytes.sample(askedS, figures(status.nodes(), Condition.CROSS_ZONE_QUERY_BYTES));
             pacedEntries.sample(askedS, figures(status.nodes(), "paced_entries"));
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
+            stages.sample(askedS, status.nodes());
         });
     }
 
@@ -160,6 +162,10 @@ public final class Gauges {
 
     double ownCoreSeconds(double fromS, double toS) {
         return ownCpuMicros.between(fromS, toS) / 1e6;
+    }
+
+    StageTimes stages() {
+        return stages;
     }
 
     Map<String, Long> peakResidentBytes() {
