@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes segments, from documents or from other segments. Any number of threads may call. */
 final class SegmentBuilder {
-    /** Up to here, saving file descriptors is worth one more copy. */
-    private static final double COMPOUND_MIB = 16;
+    /** Up to here, its parts are in memory. A larger compound file would write all their bytes to the disk twice. */
+    private static final double COMPOUND_MIB = 0.25;
 
     /**
      * @param mapping null if its index has been deleted
