@@ -10,4 +10,5 @@
 
 **Tests.** `ClocksSetBackTest` failed before, by days. `DateClassesTest` holds the keys of classes.
 
-**Left,** by reading: a document with dates before, in and after that minute counts twice in the older bucket.
+**A rest,** found by reading: a document with dates before, in and after that minute counted twice in the older bucket, since only neighbouring values were compared.
+`NumberGrouping` now looks through a document's earlier buckets when its keys fall. `aDocumentWithDatesAroundThatMinuteCountsOnceInEachBucket` failed before.

@@ -70,21 +70,41 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
         int size = 0;
         int lastDoc = -1;
         int lastBucket = -1;
+        long greatestKey = 0;
         for (int i = 0; i < entries.size; i++) {
             long number = values[i];
             int doc = docs[i];
             double value = real ? Values.real(number) : (double) number;
             int slot = (int) (long) Math.floor((value - offset) * perInterval) & (SLOTS - 1);
             int bucket = least[slot] <= number && number <= greatest[slot] ? bucketOf[slot] : learn(slot, number);
-            if (doc != lastDoc || bucket != lastBucket) {
-                docs[size] = doc;
-                values[size++] = bucket;
+            if (doc != lastDoc) {
+                greatestKey = Long.MIN_VALUE;
+            } else if (bucket == lastBucket) {
+                continue;
+            } else {
+                // A document's keys rise, except where clocks go back to an earlier bucket.
+                greatestKey = Math.max(greatestKey, keysByBucket.get(lastBucket));
+                if (keysByBucket.get(bucket) <= greatestKey && endsWith(entries, size, doc, bucket)) {
+                    continue;
+                }
             }
+            docs[size] = doc;
+            values[size++] = bucket;
             lastDoc = doc;
             lastBucket = bucket;
         }
         entries.size = size;
         return entries;
+    }
+
+    /** Whether the last document of the first {@code size} entries has this bucket. */
+    private static boolean endsWith(Entries grouped, int size, int doc, int bucket) {
+        for (int i = size - 1; i >= 0 && grouped.docs[i] == doc; i--) {
+            if (grouped.values[i] == bucket) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private int bucketOfKey(long key) {
