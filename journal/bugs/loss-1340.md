@@ -8,7 +8,8 @@
 
 **Fix.** Only that client's default, 1000, is taken so. Any other needs `max_docs`, as it does without `_source`.
 
-**Cost.** A program that sets that client's batch size gets 400 until it sets `max_docs` too. Under 0.6.0 its deletions stopped after one batch. A limit of just 1000 still cannot be told from the default.
+**Cost.** A program that sets that client's batch size gets 400 until it sets `max_docs` too. Under 0.6.0 its deletions stopped after one batch. A limit of just 1000 cannot be told from the default, since the requests are the same bytes.
+It gets OpenSearch's answer: of 2,500 matches both servers delete all, in three batches (`IndexDifferentialTest`). A refusal would fail every deletion of that client.
 
 **Test.** `WritesByQueryTest.aDeletionWhoseSizeMayBeMeantAsALimitDeletesNothing`, whose form with `_source` failed first. `SpelledOutDefaultsTest` keeps the default.
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +47,23 @@ class IndexDifferentialTest {
             }
         }
         twins.assertAgreed();
+    }
+
+    /** The high-level Java client sends this with every deletion. */
+    @Test
+    void aDeletionWithTheUsualBatchSizeTakesEveryMatch(Servers servers) {
+        Twins twins = servers.twins();
+        String bulk = IntStream.range(0, 2500)
+                .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n{}\n")
+                .collect(Collectors.joining());
+        String all = "{\"size\":1000,\"query\":{\"match_all\":{}},\"_source\":false}";
+        for (Api server : List.of(twins.theirs, twins.ours)) {
+            server.succeed("POST", "/batched/_bulk?refresh=true", bulk);
+            JsonNode answer = server.succeed("POST", "/batched/_delete_by_query", all);
+            assertThat(answer.get("deleted").intValue()).isEqualTo(2500);
+            assertThat(answer.get("batches").intValue()).isEqualTo(3);
+            server.succeed("DELETE", "/batched", "");
+        }
     }
 
     @Test
