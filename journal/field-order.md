@@ -17,7 +17,7 @@ Two shards' logs are the same bytes whichever write was sent first, but for thei
 
 A write is dated after it is sent, and acknowledged two round trips later. So the dates are in order if two writers' times differ by less than that. They could differ by 2 s, since a node used its own clock
 while that was within a second of the median. Now a node keeps its time within the bounds that its readings give, which leaves at most its quickest trip to a source. With one writer's clock 0.6 s ahead, 6 of 48 writes were rejected before that change, and none after it.
-What still rests on clocks is [loss-1040](bugs/loss-1040.md).
+The timestamps have since given way to a second time, which no step of the date moves: [loss-1040](bugs/loss-1040.md).
 
 ## Keeping to it
 

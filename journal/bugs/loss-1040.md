@@ -5,7 +5,7 @@
 **How it showed.** Every clock is set back. Of two unapplied writes that give one new field different types, the later can win. The earlier is then rejected, on record.
 After a step of 120 s, that was 7 of 100 pairs with no other fault, 12 of 40 with the indexers paused, and 17 of 40 after a takeover as well. Health was green before the takeover.
 
-**Cause.** Writes are [ordered across shards](../field-order.md) by their timestamps, which never fall. While those are ahead of the date, each shard's advance at half speed from where they were when its owner saw the step or took it over, so shards disagree.
+**Cause.** Writes were [ordered across shards](../field-order.md) by their timestamps, which never fall. While those are ahead of the date, each shard's advance at half speed from where they were when its owner saw the step or took it over, so shards disagree.
 That lasts for twice the step. By reading, writers can also disagree for about a second when the median itself steps, and on two hosts whose clocks are over a second apart.
 
 **What was tried.** The order holds only if all shards slow down together (`alsoAfterEveryClockHasBeenSetBack`), which real writers do not: each reads the time once a second.
@@ -15,7 +15,7 @@ Logging the cluster's time beside the timestamp would shorten it to the moment o
 Both tests below passed, as did those of wrong clocks and the 300 fixed seeds. It left the seconds after the step, and a restart of all nodes meanwhile.
 But every node kept the latest that it had heard, so by reading one node's jump forward would put every shard ahead, and no takeover would end that. One wrong clock must leave no lasting mark.
 
-**The partial fix.** A node's `SlowTime` is the median of what the clock's sources would give a write, carried on at half speed. It replaces the node's own at every reading, so one wrong node is outvoted within a second.
+**A partial fix,** in cc10d5bd. A node's `SlowTime` was the median of what the clock's sources would give a write, carried on at half speed. It replaces the node's own at every reading, so one wrong node is outvoted within a second.
 No shard dates a write before it. A shard that is ahead even of that runs at a quarter of the speed until they meet; at half speed they would stay apart, which the maximum had hidden.
 It needs no new message or stored format.
 
@@ -23,19 +23,26 @@ Not taken: each source slows down its own wall clock. Three sources that were ea
 
 **Its price.** A lead now belongs to the cluster, so a takeover or a rolling restart no longer ends it for an idle shard. That includes a single host whose date was once far ahead.
 
-**What is left.** The seconds after a step, until each writer has seen it and its shards have met the slow time. A lead that only a shard's log knows, as after all nodes have restarted. By reading, two hosts whose clocks are over a second apart.
+It left the seconds after a step, and a lead that only a shard's log knew after all nodes had restarted.
 
-**Other options,** none of them built.
+**The fix that replaced it** logs a second time in each batch, which only orders writes (`OrderClock`, 8 bytes). `SlowTime` is deleted, and its price with it.
 
-| Option | Verdict |
+- It reads no wall clock while any node remembers it, so a step of the date, in either direction, has no moment at which writers disagree.
+- Each node keeps the latest that it has heard, as in the first attempt. That was wrong for a date, and is harmless here, since nothing ages or is shown by it.
+- A takeover raises it to the shard's last, and tells the other writers at once. So it never falls within a shard, and a full restart is covered.
+- After a full stop it starts from the date. At half speed it is then behind that by half of the time since the last such start, so a smaller step back is not noticed at all.
+
+| Not built | Why |
 |---|---|
+| Log the cluster's time, which was the plan | It falls within a shard at the step. Writes on either side would be in the wrong order, and two could wait for each other |
 | Each shard rounds its lead up to a shared grid | Two shards can lie on either side of a line, and an idle shard that is taken over knows of no lead |
-| Pass on the date at which the lead ends | A node that has not yet seen the step would jump forward by half of it |
-| Raise the slow time from a shard's last timestamp as well | Would cover a full restart, but one shard that an earlier release dated a year ahead would take all others with it |
-| Log the cluster's time beside the timestamp | Leaves only the moment of the step, and changes the format of a batch |
-| Writers know each write's fields | The only one that needs no clock, but they would parse every document |
+| The metadata keeps a ceiling for the time | Would cover what is left, but needs a commit now and then for ever, and writes would have to stop at the ceiling while the metadata is down |
+| Writers know each write's fields | Needs no clock, but they would parse every document |
 
-**Tests.** In `FieldOrderTest`, `alsoAfterATakeoverWhileTheTimestampsAreAheadOfTheDate` and `alsoWhenOneWriterLearnsLaterThatTheClocksWereSetBack` failed before the change. `ClusterClockTest` has the median.
-`alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` show what is left.
+**What is left.** All nodes stop, and start with a date that is behind the logs. Until some writer has read shard A, nothing that runs knows how late A's last write was, so a write to B can be placed before it.
+Only that ceiling, or having B wait for A, could tell. It matters if A's write is unapplied and the two disagree on a new field. By reading, a writer that misses the news of a jump is also behind for up to 2 s.
 
-**On real processes,** a tester (a model) found that one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). With that fix, a wrong host that started first left none, also with three members or after a full stop. A clock that goes wrong in a running cluster was only read.
+**Tests.** In `FieldOrderTest`, `alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` failed before this fix.
+`alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart` shows what is left. The second time has run in simulation, and on real processes only with right clocks.
+
+**On real processes,** a tester (a model) found that with the slow time one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). With that fix, a wrong host that started first left none, also with three members or after a full stop. A clock that goes wrong in a running cluster was only read.

@@ -7,9 +7,12 @@ Yet writes were dated 3,595 s ahead, in two runs of two, and would have been for
 
 **Cause.** A new cluster knows only the hosts that have joined, so the first gave all five clocks. The cluster's time then stepped back, and the slow time kept the lead.
 
-**Fix.** A source shows no lead until some shard has a segment. Before that no timestamp exists that later ones must follow.
+**Fix.** At first a source showed no lead until some shard had a segment. The slow time has since been [deleted](loss-1040.md), so no shard passes a lead to another.
 
-**What is left.** A shard that opens while the wrong host still decides the cluster's time keeps that lead, and now all shards share it.
-That was seen once, with only one node on each other host: the missing fifth source votes for the last median, so the wrong time held until the writer had joined. By reading, 0.6.0 dates those writes ahead too.
+**The missing fifth source.** With only one node on each other host there are four sources. The fifth voted for the last median, so the wrong host's two clocks and its own past outvoted two right hosts until another node joined.
+Now, once every one of three or more hosts has answered, a missing source votes for the median of the hosts. A silent one still votes for the last median.
 
-**Test.** `FirstStartTest`, which failed before the fix.
+**What cannot be fixed.** A shard that opens before a third host has joined may be dated by the wrong one. Its nodes see exactly what those of a sound cluster of one or two hosts see, which must take writes; and timestamps never fall afterwards.
+That is a listed limit. It no longer affects the order of writes.
+
+**Tests.** `FirstStartTest` and `ClusterClockTest.twoHostsThatJoinOutvoteAWrongFirstOne`, which each failed before its fix.

@@ -101,9 +101,9 @@ public interface Metadata {
      */
     long nowMicros();
 
-    /** The earliest timestamp for a write. It is ahead of {@link #nowMicros} after that has stepped back. Any thread may call. */
-    default long earliestStampMicros() {
-        return Long.MIN_VALUE;
+    /** The {@link dev.shardlog.log.LogOwner#orderMicros time that orders writes}. Any thread may call. */
+    default long orderMicros(long atLeastMicros) {
+        return Math.max(atLeastMicros, nowMicros());
     }
 
     /** Whether other nodes' clocks have been read. No write should be dated before that. */

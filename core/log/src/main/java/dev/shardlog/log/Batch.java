@@ -14,14 +14,14 @@ import java.util.List;
  * so a cut can store it again unchanged.
  *
  * <pre>
- * 0        1           9                   17                21      22                24        32
- * | layout | timestamp | newest checkpoint | checkpoint size | rules | extensions size | skipped | extensions | checkpoint | entries
+ * 0        1           9                   17                21      22                24        32      40
+ * | layout | timestamp | newest checkpoint | checkpoint size | rules | extensions size | skipped | order | extensions | checkpoint | entries
  * </pre>
  *
- * {@code rules} is {@link LogRecord#rules}, and {@code skipped} is {@link LogRecord#skippedMicros}.
+ * {@code rules} is {@link LogRecord#rules}, {@code skipped} is {@link LogRecord#skippedMicros}, and {@code order} is {@link LogRecord#orderMicros}.
  * The extensions are room for facts about a batch that a reader may skip, which
- * a first byte tells apart: an opening batch has its {@link Origin}, and one that is sent during a roll a {@link RollNote}. Layout 2 lacks bytes 24 to 31, and has skipped
- * nothing. Layout 1 also lacks bytes 21 to 23, and has the first rules.
+ * a first byte tells apart: an opening batch has its {@link Origin}, and one that is sent during a roll a {@link RollNote}. Layout 3 lacks bytes 32 to 39, and is ordered by its
+ * timestamp. Layout 2 also lacks bytes 24 to 31, and has skipped nothing. Layout 1 also lacks bytes 21 to 23, and has the first rules.
  *
  * <p>Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
  * that does (or -1). A takeover therefore replays a short tail, however long the segment is.
@@ -34,18 +34,26 @@ public record Batch(long position, Block block) {
     static final byte[] NO_EXTENSION = {};
 
     private static final byte FIRST_LAYOUT = 1;
-    private static final byte LAYOUT = 3;
+    private static final byte SKIPPING_LAYOUT = 3;
+    private static final byte LAYOUT = 4;
     private static final int TIMESTAMP_AT = 1;
     private static final int NEWEST_CHECKPOINT_AT = 9;
     private static final int CHECKPOINT_SIZE_AT = 17;
     private static final int RULES_AT = 21;
     private static final int EXTENSIONS_SIZE_AT = 22;
     private static final int SKIPPED_AT = 24;
-    private static final int HEADER_BYTES = 32;
+    private static final int ORDER_AT = 32;
+    private static final int HEADER_BYTES = 40;
 
     /** The array for {@link Block#frame}. */
     static byte[] encode(
-            int rules, Now time, long newestCheckpoint, byte[] extension, byte[] checkpoint, List<Entry> entries) {
+            int rules,
+            Now time,
+            long orderMicros,
+            long newestCheckpoint,
+            byte[] extension,
+            byte[] checkpoint,
+            List<Entry> entries) {
         int size = Block.HEADER_BYTES + HEADER_BYTES + extension.length + checkpoint.length;
         for (Entry entry : entries) {
             size += entry.size();
@@ -58,6 +66,7 @@ public record Batch(long position, Block block) {
                 .put((byte) rules)
                 .putChar((char) extension.length)
                 .putLong(time.skippedMicros())
+                .putLong(orderMicros)
                 .put(extension)
                 .put(checkpoint);
         for (Entry entry : entries) {
@@ -77,7 +86,12 @@ public record Batch(long position, Block block) {
 
     long skippedMicros() {
         ByteBuffer payload = payload();
-        return payload.get(0) == LAYOUT ? payload.getLong(SKIPPED_AT) : 0;
+        return payload.get(0) >= SKIPPING_LAYOUT ? payload.getLong(SKIPPED_AT) : 0;
+    }
+
+    long orderMicros() {
+        ByteBuffer payload = payload();
+        return payload.getLong(payload.get(0) == LAYOUT ? ORDER_AT : TIMESTAMP_AT);
     }
 
     long runningMicros() {
@@ -94,13 +108,14 @@ public record Batch(long position, Block block) {
     public void decode(long from, long until, List<LogRecord> into) {
         long timestamp = timestamp();
         long skippedMicros = skippedMicros();
+        long orderMicros = orderMicros();
         int rules = rules();
         long at = position;
         for (Entry entry : entries()) {
             int skip = Math.clamp(from - at, 0, entry.count());
             long next = at + skip;
             for (Write write : entry.writes(skip, Math.clamp(until - next, 0, entry.count() - skip))) {
-                into.add(new LogRecord(next++, timestamp, write, rules, skippedMicros));
+                into.add(new LogRecord(next++, timestamp, write, rules, skippedMicros, orderMicros));
             }
             at += entry.count();
         }
@@ -156,7 +171,11 @@ public record Batch(long position, Block block) {
     }
 
     private static int extensionsAt(ByteBuffer payload) {
-        return payload.get(0) == LAYOUT ? HEADER_BYTES : SKIPPED_AT;
+        return switch (payload.get(0)) {
+            case LAYOUT -> HEADER_BYTES;
+            case SKIPPING_LAYOUT -> ORDER_AT;
+            default -> SKIPPED_AT;
+        };
     }
 
     private ByteBuffer payload() {

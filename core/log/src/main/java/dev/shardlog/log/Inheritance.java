@@ -12,6 +12,9 @@ public final class Inheritance {
     final ProducerTable producers;
     long timestamp;
 
+    /** No batch of the shard has a later one. */
+    long orderMicros;
+
     /** A running time at or after the shard's last deletion, if it may have had one. */
     long deletedMicros = ShardClock.NEVER;
 
@@ -34,6 +37,7 @@ public final class Inheritance {
         this.length = length;
         this.producers = producers;
         this.timestamp = timestamp;
+        this.orderMicros = timestamp;
     }
 
     /** The position that follows what was found. */

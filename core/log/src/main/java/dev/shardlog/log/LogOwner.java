@@ -29,9 +29,9 @@ public interface LogOwner {
     /** The cluster's time. */
     long nowMicros();
 
-    /** What all shards' timestamps have reached. It is ahead of the cluster's time after that has stepped back. */
-    default long earliestStampMicros() {
-        return Long.MIN_VALUE;
+    /** The {@link LogRecord#orderMicros} of what is logged now. All shards' is raised to the given time, if it was behind. */
+    default long orderMicros(long atLeastMicros) {
+        return Math.max(atLeastMicros, nowMicros());
     }
 
     /** The {@link LogRecord#rules} of what is logged now. */

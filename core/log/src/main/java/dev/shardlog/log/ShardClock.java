@@ -94,11 +94,7 @@ public final class ShardClock {
         long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;
         lastNs += slowMicros * NANOS_FOR_A_SLOW_MICRO;
-        long shared = owner.earliestStampMicros();
-        // The shared time runs at half speed, so it catches up only with a shard that is slower still.
-        long stepMicros = shared > cluster
-                ? Math.max(shared - lastMicros, slowMicros / 2)
-                : Math.max(cluster - lastMicros, slowMicros);
+        long stepMicros = Math.max(cluster - lastMicros, slowMicros);
         lastMicros += stepMicros;
         gainedMicros = Math.max(0, gainedMicros + stepMicros - slowMicros * NANOS_FOR_A_SLOW_MICRO / 1000);
         if (gainedMicros > TOLERATED_MICROS) {

@@ -49,6 +49,8 @@ public final class ShardLog {
     /** When the newest batch was begun. */
     private Now stamped;
 
+    private long orderMicros;
+
     private LogState state;
     private int segmentsOpened;
     private long toldWitnesses;
@@ -83,6 +85,7 @@ public final class ShardLog {
         this.clock = inheritance.resumeClock(loop, owner);
         this.now = clock::now;
         this.stamped = inheritance.lastStamp(owner.nowMicros());
+        this.orderMicros = owner.orderMicros(inheritance.orderMicros);
         this.queue = new WriteQueue(inheritance.start());
         this.checkpoints = new CheckpointSchedule(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
@@ -146,6 +149,7 @@ public final class ShardLog {
         }
         if (queue.staged().isEmpty()) {
             stamped = clock.now();
+            orderMicros = owner.orderMicros(orderMicros);
             producers.times().observe(stamped.shardMicros(), stamped.skippedMicros());
             owner.staged(this);
         }
@@ -163,7 +167,13 @@ public final class ShardLog {
         }
         byte[] checkpoint = checkpoints.forNextBatch(queue);
         byte[] array = Batch.encode(
-                owner.rules(), stamped, checkpoints.newest(), state.extension(), checkpoint, queue.staged());
+                owner.rules(),
+                stamped,
+                orderMicros,
+                checkpoints.newest(),
+                state.extension(),
+                checkpoint,
+                queue.staged());
         Batch batch = new Batch(queue.flushed(), current.append((int) (queue.next() - queue.flushed()), array));
         OpenSegment bridged = state.bridged();
         if (bridged != null) {
@@ -316,7 +326,7 @@ public final class ShardLog {
     }
 
     private byte[] openingBatch(Origin origin, byte[] piece) {
-        return Batch.encode(owner.rules(), stamped, -1, origin.encode(), piece, List.of());
+        return Batch.encode(owner.rules(), stamped, orderMicros, -1, origin.encode(), piece, List.of());
     }
 
     private Segment.End end(long length, long bytes) {

@@ -218,6 +218,7 @@ public final class Takeover {
             ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
             Inheritance found = new Inheritance(
                     ended, last, length, producers, pieces.getFirst().timestamp());
+            found.orderMicros = pieces.getFirst().orderMicros();
             if (asOf > 0) {
                 // A checkpoint does not say whether the writes before it deleted anything.
                 found.deletedMicros = pieces.getFirst().runningMicros();
@@ -301,6 +302,7 @@ public final class Takeover {
                 }
                 found.producers.times().observe(batch.timestamp(), batch.skippedMicros());
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());
+                found.orderMicros = Math.max(found.orderMicros, batch.orderMicros());
             }
             found.roll = RollNote.in(batches.getLast());
             return replay(found, segment, batches.getLast().next(), end, REPLAY_BYTES);

@@ -35,7 +35,7 @@ class LayoutsTest {
                 numbered(Entry.of(3, WRITES)),
                 numbered(Entry.partOfRequest(3, WRITES)),
                 numbered(Entry.partOfNamedRequest(3, WRITES, 9)));
-        byte[] batch = Batch.encode(6, new Now(2000, 2000, 0), 11, new byte[0], new byte[] {1, 2}, entries);
+        byte[] batch = Batch.encode(6, new Now(2000, 2000, 0), 1500, 11, new byte[0], new byte[] {1, 2}, entries);
         Block block = Block.frame(OPEN.id(), 4, 9, batch);
         ByteBuffer out = ByteBuffer.allocate(block.size());
         block.copyTo(out);

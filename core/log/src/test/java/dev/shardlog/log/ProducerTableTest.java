@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -400,13 +401,23 @@ class ProducerTableTest {
     void aBatchShowsTheRulesThatItWasLoggedUnder() {
         add(entry(PRODUCER, 1, 0), 4, 10).released();
         byte[] array = Batch.encode(
-                200, new Now(11, 11, 4), 5, new byte[] {2}, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
+                200, new Now(11, 11, 4), 9, 5, new byte[] {2}, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
         Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
         List<LogRecord> records = new ArrayList<>();
         batch.decode(0, batch.next(), records);
         assertThat(records).extracting(LogRecord::rules).containsExactly(200);
         assertThat(records).extracting(LogRecord::runningMicros).containsExactly(7L);
+        assertThat(records).extracting(LogRecord::orderMicros).containsExactly(9L);
         assertThat(batch.checkpoint()).isEqualTo(ByteBuffer.wrap(table.checkpoint(5)));
+
+        byte[] third = Arrays.copyOf(array, array.length - Long.BYTES);
+        System.arraycopy(
+                array, Block.HEADER_BYTES + 40, third, Block.HEADER_BYTES + 32, array.length - Block.HEADER_BYTES - 40);
+        third[Block.HEADER_BYTES] = 3;
+        List<LogRecord> earlier = new ArrayList<>();
+        new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, third)).decode(0, batch.next(), earlier);
+        assertThat(earlier).extracting(LogRecord::runningMicros).containsExactly(7L);
+        assertThat(earlier).extracting(LogRecord::orderMicros).containsExactly(11L);
     }
 
     /** These bytes are in stored logs: a producer, a forgotten one that had counted to 3, and a key. */

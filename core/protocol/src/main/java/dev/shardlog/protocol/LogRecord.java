@@ -7,8 +7,10 @@ package dev.shardlog.protocol;
  *     replicas agree on the outcome whichever release applies it, and however much later.
  * @param skippedMicros how much of the shard's time up to {@code timestamp} no writer saw pass, since the date leapt or the
  *     shard had no writer. Only the cluster's own nodes are told; for other readers it is 0.
+ * @param orderMicros its place among the writes of all shards: it is above that of any write that was acknowledged before this one
+ *     was sent, and never falls within a shard. It is no date. For other readers it is the timestamp.
  */
-public record LogRecord(long position, long timestamp, Write write, int rules, long skippedMicros) {
+public record LogRecord(long position, long timestamp, Write write, int rules, long skippedMicros, long orderMicros) {
     /** The rules of all that releases 0.1.0 and 0.2.0 logged. */
     public static final int FIRST_RULES = 1;
 
@@ -40,6 +42,10 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
 
     public LogRecord(long position, long timestamp, Write write, int rules) {
         this(position, timestamp, write, rules, 0);
+    }
+
+    public LogRecord(long position, long timestamp, Write write, int rules, long skippedMicros) {
+        this(position, timestamp, write, rules, skippedMicros, timestamp);
     }
 
     /** For how long the shard had been run. Unlike the timestamp, it does not leap with the date. */

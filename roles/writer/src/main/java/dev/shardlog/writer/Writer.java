@@ -399,8 +399,8 @@ public final class Writer {
         }
 
         @Override
-        public long earliestStampMicros() {
-            return metadata.earliestStampMicros();
+        public long orderMicros(long atLeastMicros) {
+            return metadata.orderMicros(atLeastMicros);
         }
 
         @Override

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,26 +30,32 @@ import org.jspecify.annotations.Nullable;
  * monotonic clock. Whatever is dated goes by it, so one wrong clock changes nothing, not even on its own node.
  *
  * <p>All nodes read the same members, so they agree. No leader takes part. A source that is silent or missing votes for
- * the last median, so it takes three clocks to move a node's time, however few of them answer.
+ * the last median, so it takes three clocks to move a node's time, however few of them answer. Only where every one of three or more
+ * hosts has answered does a missing source vote as they do.
  *
  * <p>A source is read at some moment of a round trip, so the readings give bounds for the median. A node moves its time only to keep
- * within them. Two nodes thus come to differ by at most their quickest trips to a source, which is less than a write takes.
+ * within them. Two nodes thus come to differ by at most their quickest trips to a source, which is less than a write takes. The same
+ * holds for their {@link OrderClock}s, which travel with the readings.
  */
 public final class ClusterClock {
-    /** To any node. */
+    /**
+     * To any node.
+     *
+     * @param orderMicros the {@link OrderClock} of a node that logs writes, and otherwise unset
+     */
     @WireName("node.read-clock")
-    public record ReadClock() implements Request<Times> {}
+    public record ReadClock(long orderMicros) implements Request<Times> {}
 
     /**
      * @param clusterMicros the cluster's time, if that node has had it from a majority of clocks
-     * @param leadMicros by how much that node's {@link SlowTime} is ahead of that
+     * @param orderMicros that node's {@link OrderClock}
      */
-    public record Times(long wallMicros, @Nullable Long clusterMicros, long leadMicros) {}
+    public record Times(long wallMicros, @Nullable Long clusterMicros, long orderMicros) {}
 
     private static final int SOURCES = 5;
 
     /** The fewest clocks that outvote a wrong one. */
-    static final int QUORUM = 3;
+    private static final int QUORUM = 3;
 
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration PERIOD_WHILE_UNSET = Duration.ofMillis(50);
@@ -71,7 +78,8 @@ public final class ClusterClock {
     private final Loop loop;
     private final Network network;
     private final Supplier<ClusterState> state;
-    private final SlowTime slow;
+    private final OrderClock order;
+    private volatile boolean logsWrites;
 
     /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
     private volatile long offsetMicros = UNSET;
@@ -86,7 +94,7 @@ public final class ClusterClock {
         this.loop = loop;
         this.network = network;
         this.state = state;
-        this.slow = new SlowTime(loop);
+        this.order = new OrderClock(loop);
     }
 
     /** Begins to read the others' clocks, and to show this one's. */
@@ -94,7 +102,10 @@ public final class ClusterClock {
         if (self.isEmpty()) {
             self = node;
             startedNs = loop.nowNs();
-            network.serve(ReadClock.class, asked -> CompletableFuture.completedFuture(times()));
+            network.serve(ReadClock.class, asked -> {
+                order.hear(asked.orderMicros());
+                return CompletableFuture.completedFuture(times());
+            });
             loop.execute(this::read);
         }
     }
@@ -113,20 +124,33 @@ public final class ClusterClock {
         return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
     }
 
-    long slowMicros() {
-        return slow.nowMicros();
+    long orderMicros(long atLeastMicros) {
+        long known = order.nowMicros();
+        if (!logsWrites) {
+            logsWrites = true;
+        }
+        if (known != OrderClock.UNSET && known >= atLeastMicros) {
+            return known;
+        }
+        order.raiseTo(known == OrderClock.UNSET ? Math.max(atLeastMicros, nowMicros()) : atLeastMicros);
+        loop.execute(this::announceOrder);
+        return order.nowMicros();
+    }
+
+    /** Other writers would otherwise hear of a jump only after two rounds of readings. */
+    private void announceOrder() {
+        Collection<Member> members = state.get().members().values();
+        Stream.concat(sources(members).stream(), members.stream().filter(member -> member.role() == Role.WRITER))
+                .filter(member -> !member.name().equals(self))
+                .distinct()
+                .forEach(member -> loop.when(
+                        network.call(member.address(), new ReadClock(order.nowMicros()), LONGEST_ROUND_TRIP),
+                        times -> order.hear(times.orderMicros()),
+                        silent -> {}));
     }
 
     private Times times() {
-        long now = nowMicros();
-        long leadMicros = hasDatedAnything() ? Math.max(0, slow.nowMicros() - now) : 0;
-        return new Times(loop.wallMicros(), medianMicros == UNSET ? null : now, leadMicros);
-    }
-
-    /** The first host to join a new cluster gives all its clocks. If that one is ahead, no lead may remain from it. */
-    private boolean hasDatedAnything() {
-        return state.get().shards().stream()
-                .anyMatch(shard -> !shard.chain().segments().isEmpty());
+        return new Times(loop.wallMicros(), medianMicros == UNSET ? null : nowMicros(), order.nowMicros());
     }
 
     /** What health should say of this node's own clock. */
@@ -189,9 +213,11 @@ public final class ClusterClock {
         private final List<Long> readings = new ArrayList<>();
         private final List<Long> lowest = new ArrayList<>();
         private final List<Long> highest = new ArrayList<>();
-        private final Map<String, Long> byHost = new HashMap<>();
+
+        /** By host, the place of its first reading. */
+        private final Map<String, Integer> byHost = new HashMap<>();
+
         private final List<Long> othersTimes = new ArrayList<>();
-        private final SlowTime.Readings slowReadings = slow.new Readings();
         private final long hosts;
         private boolean includesOwn;
         private int open = 1;
@@ -211,7 +237,7 @@ public final class ClusterClock {
                 if (source.name().equals(self)) {
                     includesOwn = true;
                     long beforeNs = loop.nowNs();
-                    note(times(), beforeNs);
+                    note(source, times(), beforeNs);
                 } else {
                     ask(source);
                 }
@@ -222,13 +248,14 @@ public final class ClusterClock {
         private void ask(Member source) {
             long askedNs = loop.nowNs();
             open++;
+            ReadClock request = new ReadClock(logsWrites ? order.nowMicros() : OrderClock.UNSET);
             loop.when(
-                    network.call(source.address(), new ReadClock(), LONGEST_ROUND_TRIP),
+                    network.call(source.address(), request, LONGEST_ROUND_TRIP),
                     times -> {
+                        order.hear(times.orderMicros());
                         // If this node was paused, the answer can come before the timeout and yet be old.
                         if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
-                            long readAtMicros = note(times, askedNs);
-                            byHost.putIfAbsent(hostOf(source), readings.getLast());
+                            long readAtMicros = note(source, times, askedNs);
                             if (times.clusterMicros() != null) {
                                 othersTimes.add(times.clusterMicros() - readAtMicros);
                             }
@@ -239,9 +266,9 @@ public final class ClusterClock {
         }
 
         /** Takes a clock that was read between then and now, and gives the middle of that time. */
-        private long note(Times times, long askedNs) {
-            if (times.clusterMicros() != null) {
-                slowReadings.note(times.clusterMicros() + times.leadMicros(), askedNs);
+        private long note(Member source, Times times, long askedNs) {
+            if (medianMicros != UNSET || !source.name().equals(self)) {
+                byHost.putIfAbsent(hostOf(source), readings.size());
             }
             long wallMicros = times.wallMicros();
             long nowNs = loop.nowNs();
@@ -253,7 +280,6 @@ public final class ClusterClock {
         }
 
         private void adoptReadings() {
-            slowReadings.adopt();
             long low = medianWith(lowest, offsetMicros);
             long high = medianWith(highest, offsetMicros);
             medianMicros = medianWith(readings, medianMicros);
@@ -265,10 +291,17 @@ public final class ClusterClock {
         private long medianWith(List<Long> cast, long forSilent) {
             List<Long> votes = new ArrayList<>(cast);
             boolean unanimous = readings.size() == sources.size() && allAgree(readings);
+            if (!unanimous && hosts >= QUORUM && byHost.size() == hosts) {
+                votes.addAll(Collections.nCopies(SOURCES - sources.size(), lowerMedian(oneForEachHost(cast))));
+            }
             while (medianMicros != UNSET && !unanimous && votes.size() < SOURCES) {
                 votes.add(forSilent);
             }
             return lowerMedian(votes);
+        }
+
+        private List<Long> oneForEachHost(List<Long> cast) {
+            return byHost.values().stream().map(cast::get).toList();
         }
 
         private void closeOne() {
@@ -295,13 +328,12 @@ public final class ClusterClock {
          * that were running before know which, and without them this node waits for a third host.
          */
         private void settleByHosts() {
-            List<Long> heard = List.copyOf(byHost.values());
+            List<Long> heard = oneForEachHost(readings);
             List<Long> votes = heard.size() >= QUORUM
                             || (heard.size() == 2 && Math.abs(heard.getFirst() - heard.getLast()) <= HARMLESS_MICROS)
                     ? heard
                     : othersTimes;
             if (!votes.isEmpty()) {
-                slowReadings.adopt();
                 medianMicros = lowerMedian(votes);
                 adopt(votes);
             }
@@ -334,7 +366,7 @@ public final class ClusterClock {
         return Collections.max(readings) - Collections.min(readings) <= AGREES_MICROS;
     }
 
-    static long lowerMedian(List<Long> readings) {
+    private static long lowerMedian(List<Long> readings) {
         return readings.stream().sorted().toList().get((readings.size() - 1) / 2);
     }
 }

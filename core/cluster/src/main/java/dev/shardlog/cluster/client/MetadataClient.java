@@ -265,8 +265,8 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
-    public long earliestStampMicros() {
-        return clock.slowMicros();
+    public long orderMicros(long atLeastMicros) {
+        return clock.orderMicros(atLeastMicros);
     }
 
     @Override

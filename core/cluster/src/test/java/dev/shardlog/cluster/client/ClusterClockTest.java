@@ -15,10 +15,10 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,32 +63,15 @@ class ClusterClockTest {
         SimNode node = world.start("new");
         SimNode right = world.start("right");
         Draft draft = new Draft(ClusterState.UNCREATED, false);
-        Map<String, Member> members = draft.members();
         for (String name : Stream.concat(
                         Stream.of("a1", "a2", "c1"), Stream.of("b1", "b2").limit(nodesOnB))
                 .toList()) {
             String host = name.substring(0, 1);
             Liveness liveness = host.equals("a") ? onA : host.equals("c") ? onC : Liveness.UP;
-            members.put(
-                    name, new Member(name, Role.BROKER, host, "", new Address(host, members.size()), "", 1, liveness));
+            join(draft, name, liveness);
         }
         ClusterState state = draft.finish();
-        ClusterClock clock = new ClusterClock(
-                node,
-                new Network() {
-                    @Override
-                    @SuppressWarnings("unchecked") // A clock makes one kind of request.
-                    public <R> CompletableFuture<R> call(
-                            Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
-                        long error = to.host().equals("a") ? wrongBy.toNanos() / 1000 : 0;
-                        return node.sleep(Duration.ofMillis(1)).thenApply(done -> (R) new ClusterClock.Times(
-                                right.wallMicros() + error, othersKnow ? right.wallMicros() : null, 0));
-                    }
-
-                    @Override
-                    public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {}
-                },
-                () -> state);
+        ClusterClock clock = new ClusterClock(node, clocks(node, right, wrongBy, othersKnow), () -> state);
         node.skewClock(wrongBy);
         clock.start("c1");
         world.runFor(Duration.ofSeconds(10));
@@ -130,26 +113,48 @@ class ClusterClockTest {
                 .hasValue(0);
     }
 
-    /** By how many seconds a node's slow time is ahead of the date, once it has read sources that are this far ahead. */
-    private static long leadAfter(long... leadsSeconds) {
-        SimNode node = new World(1).start("node");
-        SlowTime slow = new SlowTime(node);
-        SlowTime.Readings earlier = slow.new Readings();
-        SlowTime.Readings readings = slow.new Readings();
-        for (long lead : leadsSeconds) {
-            earlier.note(node.wallMicros() + TimeUnit.DAYS.toMicros(1), node.nowNs());
-            readings.note(node.wallMicros() + TimeUnit.SECONDS.toMicros(lead), node.nowNs());
-        }
-        earlier.adopt();
-        readings.adopt();
-        return Math.round((slow.nowMicros() - node.wallMicros()) / 1e6);
+    @ParameterizedTest
+    @CsvSource({"1, b1 c1", "-1, b1 c1", "1, b1 b2 c1"})
+    void twoHostsThatJoinOutvoteAWrongFirstOne(int hours, String joining) {
+        World world = new World(1);
+        SimNode node = world.start("new");
+        SimNode right = world.start("right");
+        Draft draft = new Draft(ClusterState.UNCREATED, false);
+        Stream.of("a1", "a2", "a3").forEach(name -> join(draft, name, Liveness.UP));
+        AtomicReference<ClusterState> state = new AtomicReference<>(draft.finish());
+        ClusterClock clock = new ClusterClock(node, clocks(node, right, Duration.ofHours(hours), true), state::get);
+        clock.start("client");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(Math.round((clock.nowMicros() - right.wallMicros()) / 3.6e9)).isEqualTo(hours);
+
+        Draft grown = new Draft(state.get(), false);
+        Stream.of(joining.split(" ")).forEach(name -> join(grown, name, Liveness.UP));
+        state.set(grown.finish());
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(clock.nowMicros() - right.wallMicros()).isBetween(-10_000L, 10_000L);
     }
 
-    @Test
-    void theSlowTimeIsTheSourcesMedianWhateverANodeHadBefore() {
-        assertThat(leadAfter(0, 0, 3600)).isZero();
-        assertThat(leadAfter(0, 3600, 0, 3600)).isZero();
-        assertThat(leadAfter(60, 0, 60, 3600, 60)).isEqualTo(60);
+    /** A node's host is the first letter of its name. */
+    private static void join(Draft draft, String name, Liveness liveness) {
+        String host = name.substring(0, 1);
+        Address address = new Address(host, draft.members().size());
+        draft.members().put(name, new Member(name, Role.BROKER, host, "", address, "", 1, liveness));
+    }
+
+    /** Only the clock of host a is wrong. */
+    private static Network clocks(SimNode node, SimNode right, Duration wrongBy, boolean othersKnow) {
+        return new Network() {
+            @Override
+            @SuppressWarnings("unchecked") // A clock makes one kind of request.
+            public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
+                long error = to.host().equals("a") ? wrongBy.toNanos() / 1000 : 0;
+                return node.sleep(Duration.ofMillis(1)).thenApply(done -> (R) new ClusterClock.Times(
+                        right.wallMicros() + error, othersKnow ? right.wallMicros() : null, OrderClock.UNSET));
+            }
+
+            @Override
+            public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {}
+        };
     }
 
     @Test

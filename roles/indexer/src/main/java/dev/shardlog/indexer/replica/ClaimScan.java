@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * Reads the {@link FieldClaims} of all shards' unapplied writes, before a replica proposes a field. A write that was acknowledged
- * before another was sent lies below any tail that is asked for once that other is in hand, and has the earlier date. So the scan goes
- * from what some replica has applied to that tail or date, and keeps what it has read for the next one.
+ * before another was sent lies below any tail that is asked for once that other is in hand, and is earlier in order. So the scan goes
+ * from what some replica has applied to that tail or time, and keeps what it has read for the next one.
  *
  * <p>It serves either a round that proposes, on the apply worker, or a scan, never both at once.
  */
@@ -42,8 +42,8 @@ final class ClaimScan implements Precedence {
     private static final int PAGE_BYTES = 256 << 10;
     private static final long LEAST_BYTES = 1 << 20;
 
-    /** How far a shard has been read, and a date that no later record of it precedes. */
-    private record Cursor(long next, long timestamp) {
+    /** How far a shard has been read, and a time that no later record of it precedes. */
+    private record Cursor(long next, long orderMicros) {
         static final Cursor START = new Cursor(0, Long.MIN_VALUE);
     }
 
@@ -68,7 +68,7 @@ final class ClaimScan implements Precedence {
 
     private Map<Integer, Long> covered = Map.of();
     private Map<Integer, Long> tails = Map.of();
-    private long latestTimestamp = Long.MIN_VALUE;
+    private long latestOrderMicros = Long.MIN_VALUE;
 
     /** Whether the last scan has read all that it had to. */
     private boolean complete;
@@ -96,7 +96,7 @@ final class ClaimScan implements Precedence {
                 || write.record().position() >= covered.getOrDefault(write.shard(), 0L)) {
             wanted.add(mapping.index());
             inHand.merge(write.shard(), write.lastInHand().position() + 1, Math::max);
-            latestTimestamp = Math.max(latestTimestamp, write.lastInHand().timestamp());
+            latestOrderMicros = Math.max(latestOrderMicros, write.lastInHand().orderMicros());
             refused = true;
             return false;
         }
@@ -232,7 +232,7 @@ final class ClaimScan implements Precedence {
     private CompletableFuture<Done> read(int shard, Map<String, List<Mapping>> mappings) {
         Cursor cursor = cursors.getOrDefault(shard, Cursor.START);
         long from = Math.max(cursor.next(), appliedOf(shard));
-        if (from >= tails.getOrDefault(shard, 0L) || cursor.timestamp() > latestTimestamp) {
+        if (from >= tails.getOrDefault(shard, 0L) || cursor.orderMicros() > latestOrderMicros) {
             return completedFuture(Done.DONE);
         }
         return pages.use(
@@ -252,13 +252,13 @@ final class ClaimScan implements Precedence {
         if (slice.next() <= from) {
             throw Failure.retryable("shard " + shard + " gives no write at position " + from);
         }
-        long timestamp = Long.MIN_VALUE;
+        long orderMicros = Long.MIN_VALUE;
         for (LogRecord record : slice.records().get()) {
-            timestamp = record.timestamp();
+            orderMicros = record.orderMicros();
             for (Mapping mapping : mappings.getOrDefault(record.write().index(), List.of())) {
                 claims.note(mapping, shard, record);
             }
         }
-        return new Cursor(slice.next(), timestamp);
+        return new Cursor(slice.next(), orderMicros);
     }
 }

@@ -25,14 +25,14 @@ import tools.jackson.core.JacksonException;
  * need its room. Writes that agree yield to nothing. The earliest write of all never yields, so no two can wait for each other.
  */
 public final class FieldClaims {
-    /** The order of writes across shards. A write is dated after it is sent, and before it is acknowledged. */
-    public record Place(long timestamp, int shard, long position) implements Comparable<Place> {
-        private static final Comparator<Place> ORDER = Comparator.comparingLong(Place::timestamp)
+    /** The order of writes across shards. */
+    public record Place(long orderMicros, int shard, long position) implements Comparable<Place> {
+        private static final Comparator<Place> ORDER = Comparator.comparingLong(Place::orderMicros)
                 .thenComparingInt(Place::shard)
                 .thenComparingLong(Place::position);
 
         public static Place of(int shard, LogRecord record) {
-            return new Place(record.timestamp(), shard, record.position());
+            return new Place(record.orderMicros(), shard, record.position());
         }
 
         @Override

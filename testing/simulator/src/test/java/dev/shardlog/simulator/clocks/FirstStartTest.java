@@ -2,8 +2,14 @@ package dev.shardlog.simulator.clocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
@@ -25,8 +31,9 @@ class FirstStartTest {
         writers.forEach(cluster::reboot);
         cluster.awaitGreen();
 
-        assertThat(writers)
-                .allSatisfy(name -> assertThat(cluster.process(name).metadata().earliestStampMicros())
-                        .isLessThan(cluster.node(name).wallMicros() + 100_000));
+        SimNode app = world.start("app");
+        Producer producer = new Producer(app, new Clients(cluster).router(app), ProducerOptions.DEFAULT);
+        List<Ack> acks = world.await(producer.append(List.of(Write.upsert("shop", "a", "{}"))));
+        assertThat(acks.getFirst().timestamp()).isLessThan(app.wallMicros() + 100_000);
     }
 }

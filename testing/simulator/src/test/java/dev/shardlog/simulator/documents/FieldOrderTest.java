@@ -3,6 +3,8 @@ package dev.shardlog.simulator.documents;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.broker.SealSegment;
+import dev.shardlog.broker.SealShard;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Partition;
@@ -14,15 +16,19 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A write with a new field is sent after another has been acknowledged, in another shard or partition. */
@@ -103,7 +109,6 @@ class FieldOrderTest {
     }
 
     @Test
-    @KnownBug(id = "loss-1040", failsWith = "the documents")
     void alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep() {
         cluster.node("writer-1").pause();
         cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
@@ -115,7 +120,6 @@ class FieldOrderTest {
     }
 
     @Test
-    @KnownBug(id = "loss-1040", failsWith = "the documents")
     void alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate() {
         http.await("PUT /other", "");
         cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
@@ -126,6 +130,54 @@ class FieldOrderTest {
         world.runFor(Duration.ofSeconds(20));
         whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
         assertEarlierTypes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void alsoWhileTheClocksAreBeingSet(int hours) {
+        whilePaused(
+                cluster.names(Role.INDEXER),
+                () -> sendPairs(pair -> {
+                    world.runFor(Duration.ofMillis(100));
+                    if (pair == PAIRS / 4) {
+                        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(hours)));
+                    }
+                }));
+        assertEarlierTypes();
+    }
+
+    @Test
+    void alsoAtOnceAfterAllNodesHaveStartedWithAnEarlierDate() {
+        http.await("PUT /other", "");
+        world.runFor(Duration.ofSeconds(5));
+        send(Write.upsert("other", "d", "{}"));
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        cluster.names().forEach(cluster::reboot);
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+    }
+
+    @Test
+    @KnownBug(id = "loss-1040", failsWith = "the documents")
+    void alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart() {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).kill());
+        send(Write.upsert("shop", idIn(0), "{}"));
+        world.runFor(Duration.ofSeconds(60));
+        send(Write.upsert("shop", idIn(0), sized(0, "\"XL\"")));
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
+        Wires.Rule unread = world.wires()
+                .drop(message -> (message.request() instanceof SealShard seal && seal.shard() == 0)
+                        || (message.request() instanceof SealSegment one
+                                && one.segment().shard() == 0));
+        cluster.names().forEach(cluster::reboot);
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        send(Write.upsert("shop", idIn(1), sized(0, "42")));
+        unread.lift();
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
+        cluster.awaitGreen();
+        assertThat(count()).as("the documents").isEqualTo(3);
     }
 
     @Test
@@ -204,7 +256,12 @@ class FieldOrderTest {
 
     /** Text takes a number too, and a number its digits, so no write is rejected if the earlier one chooses. */
     private void sendPairs() {
+        sendPairs(pair -> {});
+    }
+
+    private void sendPairs(IntConsumer beforeEach) {
         for (int n = 0; n < PAIRS; n++) {
+            beforeEach.accept(n);
             send(Write.upsert("shop", idIn(n % SHARDS), sized(n, n % 5 == 0 ? "7" : "\"XL\"")));
             send(Write.upsert("shop", idIn(laterShard(n)), sized(n, n % 5 == 0 ? "\"42\"" : "42")));
         }
