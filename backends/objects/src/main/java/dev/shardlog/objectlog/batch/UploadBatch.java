@@ -14,7 +14,7 @@ import java.util.Map;
  * runs of a segment, in whatever objects, are equal or disjoint.
  */
 public final class UploadBatch {
-    /** One segment's blocks. They are bundled as they come, and the last of them before the part is first sent. */
+    /** One segment's blocks. They are bundled as they come, and the last of them by the {@link Bundler}. */
     public static final class Part {
         private final UploadingSegment segment;
         private final List<Block> blocks = new ArrayList<>();
@@ -33,8 +33,21 @@ public final class UploadBatch {
             }
         }
 
-        private void bundle() {
-            blocks.addAll(Bundle.of(loose));
+        void bundle() {
+            replaceLoose(Bundle.of(loose));
+        }
+
+        /** The blocks that are in no bundle yet. */
+        List<Block> loose() {
+            return List.copyOf(loose);
+        }
+
+        int looseBytes() {
+            return looseBytes;
+        }
+
+        void replaceLoose(List<Block> bundled) {
+            blocks.addAll(bundled);
             loose.clear();
             looseBytes = 0;
         }
@@ -88,9 +101,8 @@ public final class UploadBatch {
         bytes += block.size();
     }
 
-    /** The parts that can still be confirmed. No block may be added after this call. */
+    /** The parts that can still be confirmed. */
     public List<Part> wanted() {
-        parts.values().forEach(Part::bundle);
         return parts.values().stream().filter(part -> !part.segment().sealed()).toList();
     }
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * Sizes and periods of an object-log service. None of them carries safety.
  *
- * @param putsPerSecond the most that a service starts while it puts objects twice. With objects of a quarter of {@code objectBytes}, half again as many
+ * @param putsPerSecond the most that a service starts while it puts objects twice. With objects of a quarter of {@code objectBytes}, four fifths more
  * @param minFlushGap the least time that it takes for each of the two puts of a small object
  * @param hurryBytes from this size on, before compression, an object leaves as soon as {@code putsPerSecond} allows
  * @param brownout the average time of a put above which objects are no longer put twice
@@ -36,7 +36,7 @@ public record ObjectTuning(
     public static final Duration LONE_PUT_GAP = Duration.ofMillis(17);
 
     public static final ObjectTuning DEFAULT = new ObjectTuning(
-            50,
+            40,
             Duration.ofMillis(30),
             256 << 10,
             Duration.ofMillis(200),

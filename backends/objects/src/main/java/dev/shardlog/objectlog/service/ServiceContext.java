@@ -56,6 +56,11 @@ public record ServiceContext(
         return Math.min(flushGapNs(puts), stretched(tuning.budgetGapNs()));
     }
 
+    /** The same for a heavy one. The time that a store takes grows with an object, so that is worth more requests. */
+    public long heavyGapNs(int puts) {
+        return budgetGapNs(puts) * (registry.isThrifty() ? 6 : 5) / 9;
+    }
+
     /** From this size on, an object is large. */
     public int hurryBytes() {
         return tuning.hurryBytes() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1);

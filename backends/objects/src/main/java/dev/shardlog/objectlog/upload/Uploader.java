@@ -2,12 +2,12 @@ package dev.shardlog.objectlog.upload;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.batch.Bundler;
 import dev.shardlog.objectlog.batch.UploadBatch;
 import dev.shardlog.objectlog.batch.UploadingSegment;
 import dev.shardlog.objectlog.catalog.Fences;
 import dev.shardlog.objectlog.catalog.ObjectIndex;
 import dev.shardlog.objectlog.catalog.Watermark;
-import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.format.Table;
@@ -67,11 +67,13 @@ final class Uploader {
     private final Fences fences;
     private final Listener listener;
     private final Hedging hedging;
+    private final Bundler bundler;
     private final UploadWindow window;
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
     private final DirectoryWriter directories;
     private final StageTime gathering = new StageTime("upload_gather");
+    private final StageTime bundling = new StageTime("upload_bundle");
     private final StageTime flying = new StageTime("upload_flight");
     private final StageTime checking = new StageTime("upload_check");
     private @Nullable UploadBatch filling;
@@ -87,6 +89,7 @@ final class Uploader {
     private long budgetAllowsNs;
     private Loop.@Nullable Timer flushTimer;
     private long flushAtNs;
+    private boolean isBundling;
     private boolean recheckArmed;
     private int failuresInARow;
     private boolean awaitsStore;
@@ -107,9 +110,9 @@ final class Uploader {
         this.nextFlushNs = loop.nowNs();
         this.budgetAllowsNs = nextFlushNs;
         this.fillerAtNs = nextFlushNs;
+        this.bundler = new Bundler(loop);
         this.hedging = new Hedging(tuning, nextFlushNs);
         this.window = new UploadWindow(tuning.shareBytes());
-        Bundle.prepare();
     }
 
     /** What its queue can still take. Less than nothing if it is overfull. */
@@ -139,7 +142,7 @@ final class Uploader {
     }
 
     void report(Map<String, Long> figures) {
-        List.of(gathering, flying, checking).forEach(stage -> stage.report(figures));
+        List.of(gathering, bundling, flying, checking).forEach(stage -> stage.report(figures));
     }
 
     void tick() {
@@ -164,7 +167,7 @@ final class Uploader {
     private void armFlush() {
         boolean hurried = filling != null && filling.bytes() >= context.hurryBytes() && hasRoom();
         long dueNs = hurried ? budgetAllowsNs : nextFlushNs;
-        if (unconfirmed.isEmpty() || (flushTimer != null && flushAtNs - dueNs <= 0)) {
+        if (isBundling || unconfirmed.isEmpty() || (flushTimer != null && flushAtNs - dueNs <= 0)) {
             return;
         }
         if (flushTimer != null) {
@@ -222,48 +225,90 @@ final class Uploader {
             return;
         }
         putFillerIfOutOfReach();
-        List<UploadBatch> cargo = hasRoom() ? chooseCargo() : List.of();
-        int puts = cargo.isEmpty() ? 1 : upload(cargo);
+        if (!hasRoom()) {
+            recheck(1);
+            return;
+        }
+        long startNs = loop.nowNs();
+        boolean inReserve = needsReserve();
+        List<UploadBatch> fresh = chooseFresh(inReserve);
+        boolean backlog = unconfirmed.stream()
+                        .filter(batch -> batch.copiesInFlight() == 0)
+                        .count()
+                > fresh.size();
+        if (filling != null && fresh.contains(filling)) {
+            gathering.add(startNs - fillingSinceNs);
+            filling = null;
+        }
+        isBundling = true;
+        loop.when(
+                bundler.finish(fresh),
+                done -> {
+                    isBundling = false;
+                    List<UploadBatch> cargo = withRiders(fresh, inReserve);
+                    // A look that finds nothing to send must not make the next lone write wait.
+                    int puts = !cargo.isEmpty() && hedging.putsTwice() && !backlog ? 2 : 1;
+                    if (!cargo.isEmpty()) {
+                        upload(cargo, puts);
+                        bundling.add(loop.nowNs() - startNs);
+                        rest(startNs, cargo, puts);
+                    }
+                    recheck(puts);
+                    if (filling != null) {
+                        armFlush();
+                    }
+                },
+                loop::fail);
+    }
+
+    /** The gap counts from the start of a flush, so the rate of requests does not depend on the processor. */
+    private void rest(long startNs, List<UploadBatch> sent, int puts) {
         long gapNs = context.flushGapNs(puts);
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
-        // A look that finds nothing to send must not make the next lone write wait.
-        if (!cargo.isEmpty()) {
-            nextFlushNs = loop.nowNs() + Math.max(gapNs * puts, backoffNs);
-            // The time that a store takes grows with an object, so heavy ones are worth more requests.
-            boolean isHeavy = storedBytesOf(cargo) >= tuning.objectBytes() / 4;
-            long budgetNs = context.budgetGapNs(puts) * puts;
-            budgetAllowsNs = loop.nowNs() + Math.max(isHeavy ? budgetNs * 2 / 3 : budgetNs, backoffNs);
-        }
+        nextFlushNs = startNs + Math.max(gapNs * puts, backoffNs);
+        boolean isHeavy = storedBytesOf(sent) >= tuning.objectBytes() / 4;
+        long budgetNs = isHeavy ? context.heavyGapNs(puts) : context.budgetGapNs(puts);
+        budgetAllowsNs = startNs + Math.max(budgetNs * puts, backoffNs);
+    }
+
+    private void recheck(int puts) {
         if (!recheckArmed) {
             recheckArmed = true;
-            loop.schedule(Duration.ofNanos(gapNs), () -> {
+            loop.schedule(Duration.ofNanos(context.flushGapNs(puts)), () -> {
                 recheckArmed = false;
                 armFlush();
             });
         }
     }
 
-    /** First what has no copy in flight, then what may ride along or is overdue, each oldest first. */
-    private List<UploadBatch> chooseCargo() {
-        List<UploadBatch> cargo = new ArrayList<>();
-        long bytes = 0;
-        long mostBytes = window.bytes() < tuning.shareBytes()
+    private long mostCargoBytes() {
+        return window.bytes() < tuning.shareBytes()
                 ? Math.min(tuning.objectBytes(), window.bytes())
                 : tuning.objectBytes();
-        boolean inReserve = needsReserve();
-        List<UploadBatch> eligible = unconfirmed.stream()
-                .filter(batch -> batch.isInReserve() == inReserve)
-                .toList();
-        for (UploadBatch batch : eligible) {
-            if (batch.copiesInFlight() == 0 && bytes < mostBytes) {
-                cargo.add(batch);
+    }
+
+    /** What has no copy in flight, oldest first. */
+    private List<UploadBatch> chooseFresh(boolean inReserve) {
+        List<UploadBatch> fresh = new ArrayList<>();
+        long bytes = 0;
+        for (UploadBatch batch : unconfirmed) {
+            if (batch.isInReserve() == inReserve && batch.copiesInFlight() == 0 && bytes < mostCargoBytes()) {
+                fresh.add(batch);
                 bytes += batch.bytes();
             }
         }
-        hedging.sentNew(storedBytesOf(cargo), loop.nowNs());
-        boolean rides = !cargo.isEmpty() && hedging.ridesTwice();
-        for (UploadBatch batch : eligible) {
-            if (bytes + batch.bytes() <= mostBytes
+        return fresh;
+    }
+
+    /** Adds what may ride along or is overdue, oldest first. */
+    private List<UploadBatch> withRiders(List<UploadBatch> fresh, boolean inReserve) {
+        List<UploadBatch> cargo = new ArrayList<>(fresh);
+        long bytes = fresh.stream().mapToLong(UploadBatch::bytes).sum();
+        hedging.sentNew(storedBytesOf(fresh), loop.nowNs());
+        boolean rides = !fresh.isEmpty() && hedging.ridesTwice();
+        for (UploadBatch batch : unconfirmed) {
+            if (batch.isInReserve() == inReserve
+                    && bytes + batch.bytes() <= mostCargoBytes()
                     && ((rides && batch.copiesInFlight() == 1)
                             || (isOverdue(batch)
                                     && hedging.spend(batch.bytes(), loop.nowNs() - batch.firstSentAtNs())))) {
@@ -288,16 +333,11 @@ final class Uploader {
                 && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
     }
 
-    /** Returns how many requests it took. */
-    private int upload(List<UploadBatch> cargo) {
+    private void upload(List<UploadBatch> cargo, int puts) {
         List<UploadBatch.Part> parts = new ArrayList<>();
         for (UploadBatch batch : cargo) {
             parts.addAll(batch.wanted());
             batch.sent(loop.nowNs());
-            if (batch.equals(filling)) {
-                gathering.add(loop.nowNs() - fillingSinceNs);
-                filling = null;
-            }
         }
         // In shard order, so that compaction gets a group of shards in one range.
         parts.sort(
@@ -308,10 +348,7 @@ final class Uploader {
         byte[] object = table.allocateObject();
         ByteBuffer body = ByteBuffer.wrap(object).position(table.bytes());
         parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(body)));
-        boolean backlog = unconfirmed.stream().anyMatch(batch -> batch.copiesInFlight() == 0);
-        int puts = hedging.putsTwice() && !backlog ? 2 : 1;
         put(table, object, puts, cargo);
-        return puts;
     }
 
     private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
