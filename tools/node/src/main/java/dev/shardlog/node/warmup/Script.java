@@ -15,24 +15,31 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The warm-up's requests: a shop's writes and queries, over a made-up catalog. Single quotes stand for double ones. */
+/**
+ * The warm-up's requests to one index: a shop's writes and queries, over a made-up catalog. Single quotes stand for double ones,
+ * and {@code *} for the index.
+ */
 final class Script {
-    private static final int PRODUCTS = 48_000;
+    private static final int PRODUCTS = 24_000;
     private static final int WORDS = 2000;
     private static final int CATEGORIES = 200;
     private static final int BATCH = 40;
     private static final int DELIVERY = 4000;
     private static final int QUERIES_PER_ROUND = 8;
-
+    private static final int TAGS = 1000;
+    private static final int MOST_VARIANTS = 12;
     private static final int BRANDS = 5000;
     private static final String FACETS = ",'aggs':{'b':{'terms':{'field':'brand'}},'c':{'terms':{'field':'category'}},"
-            + "'p':{'histogram':{'field':'price','interval':10}}}";
+            + "'t':{'terms':{'field':'tags'}},'p':{'histogram':{'field':'price','interval':10}}}";
+    private static final String VARIANTS = ",'variants':{'type':'nested','properties':{'code':{'type':'keyword'},"
+            + "'price':{'type':'double'},'stock':{'type':'long'}}}";
 
     private final Loop loop;
+    private final boolean withVariants;
     private final List<Supplier<Call>> rarer = List.of(
-            () -> call("POST /shop/_bulk", several("", n -> bulkItem())),
-            () -> call("POST /shop/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
-            () -> call("POST /shop/_count", "{" + match() + "}"),
+            () -> call("POST /*/_bulk", several("", n -> bulkItem())),
+            () -> call("POST /*/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
+            () -> call("POST /*/_count", "{" + match() + "}"),
             () -> search(match() + ",'sort':[{'price':'asc'}]"),
             // A search skips once it has counted enough, and this catalog is too small for the usual limit.
             () -> search((draw(2) == 0 ? match() : filter()) + ",'track_total_hits':false"),
@@ -45,8 +52,10 @@ final class Script {
 
     private int delivered;
 
-    Script(Loop loop) {
+    /** @param withVariants whether prices and stock are those of nested documents, which other code writes and searches */
+    Script(Loop loop, boolean withVariants) {
         this.loop = loop;
+        this.withVariants = withVariants;
     }
 
     /** Starts by creating the index. */
@@ -54,17 +63,20 @@ final class Script {
         Stream<Call> opening = Stream.of(
                 call("POST /_log/producers", ""),
                 call(
-                        "PUT /shop",
+                        "PUT /*",
                         "{'mappings':{'properties':{'title':{'type':'text'},'about':{'type':'text'},"
                                 + "'brand':{'type':'keyword'},'state':{'type':'keyword'},'changed':{'type':'date'},"
                                 + "'remark':{'type':'keyword','index':false,'doc_values':false},"
-                                + "'category':{'type':'keyword'},'price':{'type':'double'},'stock':{'type':'long'}}}}"),
+                                + "'category':{'type':'keyword'},'tags':{'type':'keyword'},"
+                                + "'price':{'type':'double'},'stock':{'type':'long'}" + (withVariants ? VARIANTS : "")
+                                + "}}}"),
                 append(),
-                call("PUT /shop/_doc/1", product()),
-                call("POST /shop/_refresh", ""),
-                call("GET /shop/_doc/1", ""),
+                call("PUT /*/_doc/1", product()),
+                call("POST /*/_refresh", ""),
+                call("GET /*/_doc/1", ""),
                 search(match()),
-                search(filter()),
+                search(filter() + cheapestFirst()),
+                page(inSeveralFields() + FACETS),
                 call("GET /_log/shards/0/records?from=0&limit=10", ""),
                 call("GET /_log/shards", ""),
                 call("GET /_log/routes", ""),
@@ -82,12 +94,12 @@ final class Script {
             calls.add(delivery());
         }
         for (int i = 0; i < QUERIES_PER_ROUND; i++) {
-            calls.add(call("GET /shop/_doc/" + id(), ""));
-            calls.add(page(match()));
-            calls.add(page(filter() + (i % 2 == 0 ? "" : ",'sort':[{'price':'asc'}]")));
+            calls.add(call("GET /*/_doc/" + id(), ""));
+            calls.add(page(text()));
+            calls.add(page(filter() + (i % 2 == 0 ? "" : cheapestFirst())));
         }
         for (int i = 0; i < QUERIES_PER_ROUND / 2; i++) {
-            calls.add(page(match() + FACETS));
+            calls.add(page(text() + FACETS));
         }
         return calls;
     }
@@ -106,7 +118,7 @@ final class Script {
 
     private Call append(String writes) {
         return call(
-                "POST /shop/_append",
+                "POST /*/_append",
                 "{'producer':'" + ProducerId.issue(loop) + "','sequence':1,'writes':[" + writes + "]}");
     }
 
@@ -114,12 +126,19 @@ final class Script {
     private String write(int id) {
         String write = switch (draw(8)) {
             case 0 -> "'op':'delete'";
-            case 1 -> "'op':'add','doc':{'stock':-1}";
-            case 2 -> "'op':'set','doc':{" + numbers() + "}";
-            case 3, 4, 5 -> "'op':'set','doc':{" + offer() + ",'remark':'" + words(2) + "'}";
+            case 1 -> change("add", "'stock':-1");
+            case 2, 3 -> change("set", draw(2) == 0 ? numbers() : "'price':" + draw(500));
+            case 4, 5 -> "'op':'set','doc':{" + offer() + ",'remark':'" + words(2) + "'}";
             default -> "'op':'upsert','doc':" + product();
         };
         return "{'id':'" + id + "'," + write + "}";
+    }
+
+    private String change(String op, String values) {
+        return withVariants
+                ? "'op':'" + op + "_nested','doc':{'path':'variants','key':{'code':'v" + draw(2) + "'},'values':{"
+                        + values + "}}"
+                : "'op':'" + op + "','doc':{" + values + "}";
     }
 
     private String bulkItem() {
@@ -129,8 +148,16 @@ final class Script {
     }
 
     private String product() {
-        return "{'title':'" + words(4 + draw(8)) + "','about':'" + words(draw(20)) + "','category':'c"
-                + skewed(CATEGORIES) + "','brand':'b" + skewed(BRANDS) + "','stock':" + draw(100) + "," + offer() + "}";
+        return "{'title':'" + words(4 + draw(8)) + "','about':'" + words(draw(40)) + "','category':'c"
+                + skewed(CATEGORIES) + "','brand':'b" + skewed(BRANDS) + "','stock':" + draw(100) + ",'tags':["
+                + joined(draw(8), ",", n -> "'t" + skewed(TAGS) + "'") + "]," + variants() + offer() + "}";
+    }
+
+    private String variants() {
+        return withVariants
+                ? "'variants':["
+                        + joined(1 + skewed(MOST_VARIANTS), ",", n -> "{'code':'v" + n + "'," + numbers() + "}") + "],"
+                : "";
     }
 
     private String offer() {
@@ -146,29 +173,56 @@ final class Script {
         return "'query':{'match':{'title':'" + words(1 + draw(5)) + "'}}";
     }
 
+    private String text() {
+        return draw(4) < (withVariants ? 3 : 1) ? inSeveralFields() : match();
+    }
+
+    private String inSeveralFields() {
+        return "'query':{'bool':{'must':{'multi_match':{'query':'" + words(1 + draw(5))
+                + "','fields':['title^2','about']" + (draw(4) == 0 ? "" : ",'minimum_should_match':'70%'")
+                + "}},'filter':[" + onOffer(false) + "]}}";
+    }
+
     private String filter() {
+        return "'query':{'bool':{'filter':[{'term':{'category':'c" + skewed(CATEGORIES) + "'}}," + onOffer(draw(2) == 0)
+                + "]}}";
+    }
+
+    private String onOffer(boolean withPrice) {
+        String range = "{'range':{'" + (withVariants ? "variants." : "");
         int least = draw(400);
-        return "'query':{'bool':{'filter':[{'term':{'category':'c" + draw(CATEGORIES)
-                + "'}},{'range':{'price':{'gte':" + least + ",'lt':" + (least + 1 + draw(200))
-                + "}}},{'range':{'stock':{'gt':0}}}]}}";
+        String clauses = range + "stock':{'gt':0}}}"
+                + (withPrice
+                        ? "," + range + "price':{'gte':" + least + (draw(2) == 0 ? ",'lt':" : ",'lte':")
+                                + (least + 1 + draw(200)) + "}}}"
+                        : "");
+        return withVariants ? "{'nested':{'path':'variants','query':{'bool':{'filter':[" + clauses + "]}}}}" : clauses;
+    }
+
+    private String cheapestFirst() {
+        return withVariants
+                ? ",'sort':[{'variants.price':{'order':'asc','nested':{'path':'variants'}}}]"
+                : ",'sort':[{'price':'asc'}]";
     }
 
     private Call page(String members) {
         return search(draw(4) == 0 ? members : members + ",'size':24,'track_total_hits':true");
     }
 
-    private static Call search(String members) {
-        return call("POST /shop/_search", "{" + members + "}");
+    private Call search(String members) {
+        return call("POST /*/_search", "{" + members + "}");
     }
 
     private String words(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(n -> Integer.toString(1_000_003 * skewed(WORDS), Character.MAX_RADIX))
-                .collect(Collectors.joining(" "));
+        return joined(count, " ", n -> Integer.toString(1_000_003 * skewed(WORDS), Character.MAX_RADIX));
     }
 
     private static String several(String between, IntFunction<String> each) {
-        return IntStream.range(0, BATCH).mapToObj(each).collect(Collectors.joining(between));
+        return joined(BATCH, between, each);
+    }
+
+    private static String joined(int count, String between, IntFunction<String> each) {
+        return IntStream.range(0, count).mapToObj(each).collect(Collectors.joining(between));
     }
 
     private int id() {
@@ -183,11 +237,11 @@ final class Script {
         return loop.random().nextInt(bound);
     }
 
-    private static Call call(String route, String body) {
+    private Call call(String route, String body) {
         String[] words = route.split(" ", 2);
         return new Call(
                 words[0],
-                words[1],
+                words[1].replace("*", withVariants ? "clothes" : "shop"),
                 new DefaultHttpHeaders().set("Authorization", "Bearer " + ToyCluster.TOKEN),
                 body.replace('\'', '"').getBytes(UTF_8));
     }

@@ -51,7 +51,7 @@ public final class WarmUp implements AutoCloseable {
     private final CompletableFuture<ToyCluster> cluster = new CompletableFuture<>();
     private final CompletableFuture<Done> broken = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop("warm-up", broken::completeExceptionally);
-    private final Script script = new Script(loop);
+    private final List<Script> scripts = List.of(new Script(loop, false), new Script(loop, true));
     private final boolean withLucene;
     private int rounds;
 
@@ -69,8 +69,10 @@ public final class WarmUp implements AutoCloseable {
         return await(() -> {
             cluster.complete(new ToyCluster(loop, withLucene));
             CompletableFuture<?> sent = Done.now();
-            for (Call call : script.eachKind()) {
-                sent = sent.thenCompose(before -> send(call));
+            for (Script script : scripts) {
+                for (Call call : script.eachKind()) {
+                    sent = sent.thenCompose(before -> send(call));
+                }
             }
             return sent;
         });
@@ -107,8 +109,9 @@ public final class WarmUp implements AutoCloseable {
         if (enough.getAsBoolean() || ++rounds > MOST_ROUNDS) {
             ended.complete(Done.DONE);
         } else {
-            List<CompletableFuture<Done>> round =
-                    script.round().stream().map(this::send).toList();
+            List<CompletableFuture<Done>> round = scripts.get(rounds % scripts.size()).round().stream()
+                    .map(this::send)
+                    .toList();
             loop.when(Futures.all(round), sent -> loop.detach(repeat(enough, ended)), ended::completeExceptionally);
         }
         return ended;
