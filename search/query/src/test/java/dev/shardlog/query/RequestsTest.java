@@ -79,7 +79,7 @@ class RequestsTest {
             {"settings": {"knn": true}, "mappings": {"properties": {"a": {"type": "ip"}}}} | ; type [ip]
             {"aliases": {}, "settings": {"knn": true}}                              | [create index]; the setting [knn]
             {"mappings": {"dynamic": "always"}}                                     | [dynamic]
-            {"mappings": {"properties": {"a": {"type": "geo_point"}}}}              | [geo_point]
+            {"mappings": {"properties": {"a": {"type": "geo_shape"}}}}              | [geo_shape]
             {"mappings": {"properties": {"a": {"type": "text", "fielddata": true}}}} | [fielddata]
             {"mappings": {"properties": {"a": {"type": "long"}, "a.b": {}}}}        | [a] is defined in two ways
             {"mappings": {"properties": {"_id": {"type": "keyword"}}}}              | metadata field

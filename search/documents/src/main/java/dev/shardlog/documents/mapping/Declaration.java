@@ -281,6 +281,10 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
             throw Failure.invalid(
                     "[copy_to] needs [" + target + "] to be a text field, or to be declared in the same request");
         }
+        if (field.type().isSpecial()) {
+            throw Failure.invalid("[copy_to] is not supported to [" + target + "], which is a "
+                    + field.type().label());
+        }
         added.replace(target, field.with(field.options().asCopied()));
     }
 

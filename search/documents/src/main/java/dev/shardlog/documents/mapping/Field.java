@@ -5,6 +5,7 @@ import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.documents.values.Values;
 import java.util.Collections;
 import java.util.Map;
@@ -146,6 +147,7 @@ public record Field(
     /** Whether a change of its values needs no indexing: they are only stored, or wholly in columns. */
     public boolean isLive() {
         return (type == FieldType.TEXT ? !indexed : docValues || !indexed)
+                && type != FieldType.GEO_POINT
                 && (rare == null || (!rare.copied() && rare.copyTo().isEmpty()))
                 && (fields.isEmpty() || fields.values().stream().allMatch(Field::isLive));
     }
@@ -164,6 +166,10 @@ public record Field(
 
     /** The indexed form of a declared number or a date. */
     public long numberOf(String path, String text) {
+        if (type == FieldType.RANK_FEATURE) {
+            return RankFeature.code(path, text, options().values().special() == ValueOptions.Special.INVERTED);
+        }
+
         return rare != null && rare.format() != null
                 ? dateFormat().millis(path, text, false)
                 : Values.number(path, type, rounded(path, text));

@@ -113,6 +113,9 @@ final class FieldJson {
             case "keyword" ->
                 leaf + "doc_values null_value ignore_above normalizer eager_global_ordinals similarity=BM25 norms=false"
                         + " index_options=docs split_queries_on_whitespace=false";
+            case "geo_point" ->
+                "type meta index doc_values=true store=false ignore_malformed=false ignore_z_value=true";
+            case "rank_feature" -> "type meta positive_score_impact";
             case "boolean" -> leaf + "doc_values null_value";
             case "date" -> number + "format";
             case SCALED -> number + "coerce=true scaling_factor";
@@ -137,6 +140,7 @@ final class FieldJson {
                 Field field = parse(otherPath, other.getValue());
                 if (other.getKey().contains(".")
                         || field.type() == FieldType.OBJECT
+                        || field.type() == FieldType.GEO_POINT
                         || !field.fields().isEmpty()
                         || other.getValue().has("copy_to")
                         || other.getValue().hasNonNull("null_value")) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param disabled whether an object is only kept in the source
  * @param withoutNorms whether a text's length is left out of its scores
  * @param copied whether other fields are copied to it
- * @param late whether it ignores values or is a completion, and came after its index, so that a replica may judge a write without knowing of it
+ * @param late whether it ignores values or {@linkplain #takesObjects takes objects}, and came after its index, so that a replica may judge a write without knowing of it
  * @param shown JSON of the options that change nothing here
  * @param nesting null unless it is an object of type {@code nested}
  */
@@ -73,7 +73,7 @@ public record FieldOptions(
                 false,
                 null,
                 null,
-                new ValueOptions(null, null, shingles, null, false));
+                new ValueOptions(null, null, shingles, null, false, null));
     }
 
     /** Whether an object never gets another field. */
@@ -81,12 +81,17 @@ public record FieldOptions(
         return ignores() || dynamic == Dynamic.STRICT;
     }
 
+    /** Whether it is a completion or a point: one of its values can be an object, whose members are no fields. */
+    boolean takesObjects() {
+        return values().completion() != null || values().special() == ValueOptions.Special.POINT;
+    }
+
     FieldOptions asCopied() {
         return with(true, late, shown);
     }
 
     FieldOptions asLate() {
-        return with(copied, ignores() || values().completion() != null, shown);
+        return with(copied, ignores() || takesObjects(), shown);
     }
 
     FieldOptions withFormat(@Nullable String other) {

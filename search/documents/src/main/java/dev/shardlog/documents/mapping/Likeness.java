@@ -39,7 +39,17 @@ public record Likeness(Mapping original, Mapping copy) {
                     case OBJECT, COMPLETION -> false;
                     case TEXT -> copy.analysisOf(field).isPlain();
                     case KEYWORD -> copy.normalizerOf(field) == null;
-                    case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> true;
+                    case BOOLEAN,
+                            LONG,
+                            INTEGER,
+                            SHORT,
+                            BYTE,
+                            DOUBLE,
+                            FLOAT,
+                            HALF_FLOAT,
+                            DATE,
+                            GEO_POINT,
+                            RANK_FEATURE -> true;
                 };
     }
 

@@ -79,7 +79,8 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
 
     /** Whether a number or a date that does not fit this field is left out, where its document would be rejected. */
     public boolean ignoresMalformed(Field field) {
-        return requireNonNullElse(field.options().values().ignoresMalformed(), definition.ignoresMalformed());
+        return !field.type().isSpecial()
+                && requireNonNullElse(field.options().values().ignoresMalformed(), definition.ignoresMalformed());
     }
 
     /**
@@ -171,14 +172,14 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return rules;
     }
 
-    /** Whether the index was created such that whatever lies at this path makes no fields: it is ignored, or is a completion. */
+    /** Whether the index was created such that whatever lies at this path makes no fields: it is ignored, a completion or a point. */
     public boolean wasAlwaysOpaque(String path) {
         Field field = fields.get(path);
         if (field == null) {
             FieldOptions around = rulesAround(path);
             return around.ignores() && !around.late();
         }
-        return (field.options().disabled() || field.type() == FieldType.COMPLETION)
+        return (field.options().disabled() || field.options().takesObjects())
                 && !field.options().late();
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
@@ -20,8 +21,17 @@ public record ValueOptions(
         @Nullable Boolean ignoresMalformed,
         @Nullable Shingles shingles,
         @Nullable Completion completion,
-        boolean stored) {
-    static final ValueOptions NONE = new ValueOptions(null, null, null, null, false);
+        boolean stored,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Special special) {
+    /** Their names are stored. */
+    public enum Special {
+        /** Every {@code geo_point} has this. */
+        POINT,
+        /** A {@code rank_feature} whose higher values score less. */
+        INVERTED
+    }
+
+    static final ValueOptions NONE = new ValueOptions(null, null, null, null, false, null);
 
     private static String nullValueOf(String type, JsonNode value) {
         return type.equals(FieldType.KEYWORD.label())
@@ -35,7 +45,10 @@ public record ValueOptions(
                 json.has("ignore_malformed") ? Json.flag(json, "ignore_malformed", false) : null,
                 type.equals(Shingles.TYPE) ? Shingles.parse(json) : null,
                 type.equals(FieldType.COMPLETION.label()) ? Completion.parse(json) : null,
-                Json.flag(json, "store", false));
+                Json.flag(json, "store", false),
+                type.equals(FieldType.GEO_POINT.label())
+                        ? Special.POINT
+                        : Json.flag(json, "positive_score_impact", true) ? null : Special.INVERTED);
     }
 
     /** With its {@code null_value} spelled as a mapping shows it. */
@@ -47,7 +60,8 @@ public record ValueOptions(
                 ignoresMalformed,
                 shingles,
                 completion,
-                stored);
+                stored,
+                special);
     }
 
     void render(FieldType type, ObjectNode json) {
@@ -64,6 +78,9 @@ public record ValueOptions(
         }
         if (stored) {
             json.put("store", true);
+        }
+        if (special == Special.INVERTED) {
+            json.put("positive_score_impact", false);
         }
         if (shingles != null) {
             json.put("type", Shingles.TYPE).put("doc_values", false).put("max_shingle_size", shingles.words());

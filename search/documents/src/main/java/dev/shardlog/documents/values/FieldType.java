@@ -16,7 +16,9 @@ public enum FieldType {
     FLOAT,
     DATE,
     COMPLETION,
-    HALF_FLOAT;
+    HALF_FLOAT,
+    GEO_POINT,
+    RANK_FEATURE;
 
     /** The name in a mapping. */
     public String label() {
@@ -26,8 +28,13 @@ public enum FieldType {
     /** Whether {@link Values#number} turns its values into longs. */
     public boolean isNumeric() {
         return switch (this) {
-            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION -> false;
-            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> true;
+            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION, GEO_POINT -> false;
+            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE, RANK_FEATURE -> true;
         };
+    }
+
+    /** Whether only queries and sorts of its own can read it. */
+    public boolean isSpecial() {
+        return this == GEO_POINT || this == RANK_FEATURE;
     }
 }

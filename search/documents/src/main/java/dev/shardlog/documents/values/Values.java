@@ -30,7 +30,8 @@ public final class Values {
             case HALF_FLOAT ->
                 ordered(path, type, text, halfFloat(decimal(path, text).floatValue()));
             case DATE -> millis(path, text, false);
-            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION ->
+            case RANK_FEATURE -> RankFeature.code(path, text, false);
+            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION, GEO_POINT ->
                 throw new IllegalArgumentException(type + " is not numeric");
         };
     }

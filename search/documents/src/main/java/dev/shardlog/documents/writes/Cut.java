@@ -63,6 +63,11 @@ public final class Cut {
             }
 
             @Override
+            public boolean readsWhole(String path) {
+                return DocumentWalker.isPoint(mapping.fields().get(path));
+            }
+
+            @Override
             public void readNull(String path, int start, int end) {
                 if (isNullText(mapping, mapping.fields().get(path))) {
                     cut.add(path, start, end);
@@ -92,6 +97,11 @@ public final class Cut {
             @Override
             public void read(String path, int start, int end) {
                 found[0] |= isText(mapping.fields().get(path), end - start);
+            }
+
+            @Override
+            public boolean readsWhole(String path) {
+                return DocumentWalker.isPoint(mapping.fields().get(path));
             }
 
             @Override

@@ -9,6 +9,7 @@ import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.documents.values.DateReading;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.GeoSpellings;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 
 /**
  * Reads a document against a mapping. Checking and indexing are the same walk, so what passes one passes the other.
@@ -69,6 +71,11 @@ public final class DocumentWalker {
     private int newFields;
     private boolean ignoredLate;
 
+    /** Whether it reads a patch, and whether that has a point as an object, which is merged with the one before. */
+    private boolean patching;
+
+    private boolean merges;
+
     /** If so, a dotted name may lead through {@link OverlookedFields}. */
     private boolean held;
 
@@ -92,9 +99,26 @@ public final class DocumentWalker {
 
     /** @param held whether another index may hold the document already */
     static Map<String, Field> check(Mapping mapping, byte[] document, int rules, boolean held) {
-        JsonObject.checkBytes(document);
         DocumentWalker walker = new DocumentWalker(mapping, DISCARD, rules);
         walker.held = held;
+        return check(walker, document);
+    }
+
+    /** @param merges whether it has a point as an object, which only the document that it makes can show to fit */
+    record CheckedPatch(Map<String, Field> missing, boolean merges) {}
+
+    /** The same for the values of a patch. */
+    static CheckedPatch checkPatch(Mapping mapping, byte[] patch, int rules, boolean held) {
+        DocumentWalker walker = new DocumentWalker(mapping, DISCARD, rules);
+        walker.held = held;
+        walker.patching = true;
+        return new CheckedPatch(check(walker, patch), walker.merges);
+    }
+
+    private static Map<String, Field> check(DocumentWalker walker, byte[] document) {
+        JsonObject.checkBytes(document);
+        Mapping mapping = walker.mapping;
+        int rules = walker.rules;
         Map<String, Field> guesses = walk(walker, document);
         if (walker.ignoredLate) {
             // A replica that has not heard that these values are ignored rejects whatever no mapping could take.
@@ -194,6 +218,11 @@ public final class DocumentWalker {
                 }
             }
             case START_ARRAY -> {
+                Field field = mapping.fields().get(path);
+                if (field != null && isPoint(field)) {
+                    points(path, field, parser);
+                    return;
+                }
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     value(path, parser);
                 }
@@ -204,6 +233,12 @@ public final class DocumentWalker {
                     skip(path.length(), parser);
                 } else if (field != null && field.type() == FieldType.COMPLETION) {
                     completions(path, field, parser);
+                } else if (patching && isPoint(field)) {
+                    merges = true;
+                    ignoredLate |= requireNonNull(field).options().late();
+                    skip(path.length(), parser);
+                } else if (field != null && isPoint(field)) {
+                    points(path, field, parser);
                 } else {
                     expectObject(path);
                     members(path + ".", parser);
@@ -213,6 +248,10 @@ public final class DocumentWalker {
                 Field field = mapping.fields().get(path);
                 if (isIgnored(path, field)) {
                     skip(path.length(), parser);
+                    return;
+                }
+                if (field != null && isPoint(field)) {
+                    points(path, field, parser);
                     return;
                 }
                 if (rules > LogRecord.FIRST_RULES
@@ -236,6 +275,15 @@ public final class DocumentWalker {
         }
     }
 
+    static boolean isPoint(@Nullable Field field) {
+        return field != null && field.type() == FieldType.GEO_POINT;
+    }
+
+    private void points(String path, Field field, JsonParser parser) {
+        ignoredLate |= field.options().late();
+        new GeoSpellings(path).readAll(parser, point -> sink.number(path, field, point.code()));
+    }
+
     private boolean mayTakeHugeDecimal(Field field) {
         return !field.type().isNumeric()
                 || mapping.ignoresMalformed(field)
@@ -250,8 +298,16 @@ public final class DocumentWalker {
         }
     }
 
-    /** Takes the JSON of a scalar, a null, or a completion's object. */
+    /** Takes the JSON of a scalar, a null, a completion's object, or all the points of a field. */
     void single(String path, Field field, byte[] json, int start, int end) {
+        if (isPoint(field)) {
+            try (JsonParser parser =
+                    JsonObject.JSON.createParser(ObjectReadContext.empty(), json, start, end - start)) {
+                parser.nextToken();
+                points(path, field, parser);
+            }
+            return;
+        }
         switch (json[start]) {
             case 'n' -> nothing(path, field);
             case '{' -> {
@@ -417,7 +473,10 @@ public final class DocumentWalker {
                 }
             }
             case BOOLEAN -> sink.keyword(path, field, String.valueOf(Values.truth(path, value.get())));
-            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> {
+            case GEO_POINT ->
+                sink.number(
+                        path, field, new GeoSpellings(path).text(value.get()).code());
+            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE, RANK_FEATURE -> {
                 String text = value.get();
                 try {
                     String given = text.isEmpty() ? standInForEmpty(path, field) : text;

@@ -1,7 +1,5 @@
 package dev.shardlog.documents.writes;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Values;
@@ -126,7 +124,8 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         boolean adds = record.write().op() == Op.ADD;
         JsonObject present = new JsonObject(old);
         // Only the new values are checked, since a mapping judges each value by itself.
-        Map<String, Field> missing = adds ? null : DocumentWalker.check(mapping, doc, record.rules());
+        DocumentWalker.CheckedPatch checked =
+                adds ? null : DocumentWalker.checkPatch(mapping, doc, record.rules(), false);
         JsonObject given = adds ? JsonObject.checked(doc) : new JsonObject(doc);
         // OpenSearch's update, which has conditions, takes a dotted name as a key of its own.
         boolean oneSpelling = !adds && record.rules() >= LogRecord.ONE_SPELLING_RULES;
@@ -137,16 +136,23 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
             byte[] source = oneSpelling ? editor.set(given) : editor.apply(given, adds);
             Map<String, Field> lacking = DocumentWalker.check(mapping, source, record.rules());
             // A value that the patch itself overwrites has been judged too, so it has to wait for its field as well.
-            return lacking.isEmpty() && missing != null && record.rules() >= LogRecord.FIFTH_RULES
-                    ? new Edit(source, doc, missing)
+            return lacking.isEmpty() && checked != null && record.rules() >= LogRecord.FIFTH_RULES
+                    ? new Edit(source, doc, checked.missing())
                     : new Edit(source, source, lacking);
         }
-        if (adds) {
+        if (checked == null) {
             doc = present.sums(given);
-            missing = DocumentWalker.check(mapping, doc, record.rules());
+            checked = DocumentWalker.checkPatch(mapping, doc, record.rules(), false);
             given = new JsonObject(doc);
         }
-        return new Edit(
-                isSkipped(conditions, present, given) ? null : present.merge(given), doc, requireNonNull(missing));
+        if (checked.merges()) {
+            byte[] merged = present.merge(given);
+            return new Edit(
+                    isSkipped(conditions, present, given) ? null : merged,
+                    merged,
+                    DocumentWalker.check(mapping, merged, record.rules()));
+        }
+
+        return new Edit(isSkipped(conditions, present, given) ? null : present.merge(given), doc, checked.missing());
     }
 }

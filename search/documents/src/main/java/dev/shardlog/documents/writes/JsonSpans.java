@@ -45,6 +45,11 @@ final class JsonSpans {
 
         default void readNull(String path, int start, int end) {}
 
+        /** Whether to {@link #read} an object or an array at this path as one value. An array with nothing but nulls never is. */
+        default boolean readsWhole(String path) {
+            return false;
+        }
+
         /** Hears each name as it is decoded, even one that has no scalar. */
         default void name(String name) {}
 
@@ -85,7 +90,10 @@ final class JsonSpans {
     private void scalarsOfValue(String path, ScalarReader reader) {
         skipSpace();
         int start = at;
-        if (bytes[start] == '{') {
+        if ((bytes[start] == '{' || bytes[start] == '[') && reader.readsWhole(path) && hasValue(start)) {
+            skipValue();
+            reader.read(path, start, at);
+        } else if (bytes[start] == '{') {
             reader.enter(path, at++);
             scalarsOfMembers(path + ".", reader);
             reader.leave(at);
@@ -104,6 +112,15 @@ final class JsonSpans {
                 reader.readNull(path, start, at);
             }
         }
+    }
+
+    private boolean hasValue(int start) {
+        for (int next = start, end = endOfValue(bytes, start); next < end; next++) {
+            if (bytes[next] > ' ' && "[],nul".indexOf(bytes[next]) < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Is shown objects until it accepts one. */

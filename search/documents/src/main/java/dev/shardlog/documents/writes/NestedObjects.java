@@ -135,6 +135,11 @@ public final class NestedObjects {
         }
 
         @Override
+        public boolean readsWhole(String path) {
+            return DocumentWalker.isPoint(mapping.fields().get(path));
+        }
+
+        @Override
         public void readNull(String path, int start, int end) {
             Field field = mapping.fields().get(path);
             if (field != null && mapping.indexesNull(field)) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A source that has been read once, for all that applying it takes: its check, the count of its terms, its {@link Cut}, and the
- * changes to columns. It is for {@linkplain JsonCursor usual} JSON, all of whose names are mapped, with no copies or completions,
+ * changes to columns. It is for {@linkplain JsonCursor usual} JSON, all of whose names are mapped, with no copies, completions or points,
  * and whose nested objects stand alone. Each value is left to the {@link DocumentWalker}, and it never rejects a source.
  */
 public final class ParsedSource {
@@ -121,7 +121,10 @@ public final class ParsedSource {
     }
 
     private static boolean isUsual(Field field) {
-        return field.rare() == null || (!field.options().disabled() && field.type() != FieldType.COMPLETION);
+        return field.rare() == null
+                || (!field.options().disabled()
+                        && field.type() != FieldType.COMPLETION
+                        && field.type() != FieldType.GEO_POINT);
     }
 
     private boolean value(Node node, Part part, int depth) {

@@ -70,7 +70,7 @@ final class Proposal {
         }
         Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope))
                 ? Map.of()
-                : missing(index.mapping(), json, rules);
+                : missing(index.mapping(), json, rules, place == Place.FIRST);
         if (place == Place.UNSURE) {
             if (index.mapping().growsBy(missing)) {
                 undecided.add(scope);
@@ -109,8 +109,16 @@ final class Proposal {
     }
 
     static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
+        return missing(mapping, json, rules, false);
+    }
+
+    /** @param judged whether its write is known to wait, so that a part of a point in it has been found to fit */
+    private static Map<String, Field> missing(Mapping mapping, byte[] json, int rules, boolean judged) {
+        boolean held = rules >= LogRecord.FIFTH_RULES;
         try {
-            return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules, rules >= LogRecord.FIFTH_RULES));
+            return Verdicts.ofRecord(() -> judged
+                    ? DocumentWalker.checkPatch(mapping, json, rules, held).missing()
+                    : DocumentWalker.check(mapping, json, rules, held));
         } catch (Failure rejectedInItsTurn) {
             return Map.of();
         }

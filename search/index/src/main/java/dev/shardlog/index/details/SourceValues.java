@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,7 +102,7 @@ record SourceValues(List<SourceField> fields, SourceFilter shown, Budget budget)
     }
 
     private static void gather(String path, int arrays, JsonNode json, Map<String, List<Taker>> takers) {
-        if (json.isArray()) {
+        if (json.isArray() && !isPoint(json, takers.get(path))) {
             json.forEach(element -> gather(path, arrays + 1, element, takers));
         } else if (takers.containsKey(path)) {
             takers.get(path).forEach(taker -> taker.add(arrays, json));
@@ -109,6 +110,12 @@ record SourceValues(List<SourceField> fields, SourceFilter shown, Budget budget)
             json.forEachEntry(
                     (name, member) -> gather(path.isEmpty() ? name : path + "." + name, arrays, member, takers));
         }
+    }
+
+    private static boolean isPoint(JsonNode array, @Nullable List<Taker> takers) {
+        return takers != null
+                && takers.getFirst().wanted().points()
+                && array.path(0).isNumber();
     }
 
     /** Collects values by the number of arrays around them. */

@@ -1,5 +1,6 @@
 package dev.shardlog.index.functions;
 
+import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.SearchedSegment;
@@ -46,6 +47,19 @@ interface FunctionReader {
                         number -> decay.of(decay.column().valueOf(number)),
                         Math::max);
             }
+            case ScoreFunction.Nearness nearness -> {
+                FieldReader values = FieldReader.of(segment, index, nearness.column(), null);
+                yield (docs, count, into) -> fold(
+                        values,
+                        docs,
+                        count,
+                        into,
+                        0,
+                        number -> nearness.of(nearness.column().valueOf(number)),
+                        Math::max);
+            }
+            case ScoreFunction.RankCurve curve ->
+                new OfRank(curve, FieldReader.of(segment, index, curve.column(), null), segment.maxDoc());
             case ScoreFunction.Shuffle(long seed) -> {
                 FieldReader hashes = new FieldReader(segment.column(Schema.TIE, false));
                 long salt = BitMixer.mix64(seed);
@@ -82,6 +96,22 @@ interface FunctionReader {
                 into[place] = batch.docs[i] == last ? join.applyAsDouble(into[place], value) : value;
             }
         });
+    }
+
+    record OfRank(ScoreFunction.RankCurve curve, FieldReader values, int maxDoc) implements FunctionReader {
+        @Override
+        public void read(int[] docs, int count, double[] into) throws IOException {
+            fold(values, docs, count, into, 0, curve::of, Math::max);
+        }
+
+        @Override
+        public double greatest() {
+            long most = 0;
+            for (int doc = 0; doc < maxDoc; doc += Long.SIZE) {
+                most = Math.max(most, values.bound(doc, true, 0));
+            }
+            return curve.of(Math.min(most, RankFeature.GREATEST_CODE));
+        }
     }
 
     record OfField(ScoreFunction.FieldValue function, FieldReader values, int maxDoc) implements FunctionReader {

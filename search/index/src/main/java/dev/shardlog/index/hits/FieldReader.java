@@ -7,6 +7,7 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.geo.Ruler;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.store.BooleanRepeats;
 import dev.shardlog.index.store.Schema;
@@ -67,6 +68,9 @@ public final class FieldReader {
             throws IOException {
         String field = Schema.scoped(index, column.path());
         Long otherwise = missing == null ? null : column.hasTerms() ? NO_TERM : (Long) missing.number();
+        if (column.origins() != null) {
+            return new FieldReader(segment.column(field, false), new Ruler(column.origins()), null, otherwise);
+        }
         if (column.type() == FieldType.BOOLEAN) {
             ColumnReader terms = segment.column(field, true);
             long[] truths = new long[terms.column().termCount()];
@@ -114,6 +118,12 @@ public final class FieldReader {
     /** For a keyword's terms. */
     public ColumnReader column() {
         return column;
+    }
+
+    /** Null unless it gives the distances of points. */
+    @Nullable
+    Ruler ruler() {
+        return convert instanceof Ruler ruler ? ruler : null;
     }
 
     /** Whether it gives just what its {@link #column} does. */
@@ -173,6 +183,9 @@ public final class FieldReader {
 
     /** No document in the block that has this one has a higher number, or else a lower one, counting {@code none} for none. */
     public long bound(int doc, boolean highest, long none) {
+        if (convert instanceof Ruler) {
+            return highest ? Long.MAX_VALUE : Math.min(Values.ordered(0), none);
+        }
         Bounds bounds = column.column().bounds();
         long bound = highest ? bounds.greatest(doc) : bounds.least(doc);
         if (convert != null && bounds.least(doc) <= bounds.greatest(doc)) {

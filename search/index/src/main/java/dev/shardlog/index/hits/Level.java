@@ -37,7 +37,7 @@ interface Level {
     }
 
     /** Removes some of the documents whose rank is below a limit, or else above it, if that is quicker than ranking them. */
-    default void narrow(Window window, long limit, boolean highest) {}
+    default void narrow(Window window, long limit, boolean highest) throws IOException {}
 
     /** Whether all blocks have the same bounds. */
     default boolean isUniform() {

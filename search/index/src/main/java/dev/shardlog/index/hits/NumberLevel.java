@@ -1,6 +1,7 @@
 package dev.shardlog.index.hits;
 
 import dev.shardlog.index.columns.Sketch;
+import dev.shardlog.index.geo.Ruler;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
@@ -57,7 +58,17 @@ final class NumberLevel implements Level {
     }
 
     @Override
-    public void narrow(Window window, long limit, boolean highest) {
+    public int worthBounds() {
+        return values.ruler() == null ? 1 : Long.SIZE;
+    }
+
+    @Override
+    public void narrow(Window window, long limit, boolean highest) throws IOException {
+        Ruler ruler = values.ruler();
+        if (ruler != null && !highest) {
+            ruler.narrow(window, values.column(), limit);
+        }
+
         Sketch sketch = values.isDirect() ? values.column().sketch() : null;
         if (sketch != null) {
             window.truncate(sketch.narrow(

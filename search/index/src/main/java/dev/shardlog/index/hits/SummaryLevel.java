@@ -40,6 +40,7 @@ final class SummaryLevel implements Level {
         Conditions conditions = filter == null ? Conditions.NONE : Conditions.of(filter);
         boolean plain = (nested.mode() == NestedSort.Mode.MIN || nested.mode() == NestedSort.Mode.MAX)
                 && !order.column().hasTerms()
+                && order.column().origins() == null
                 && order.column().type() != FieldType.BOOLEAN
                 && !order.column().mixedIn().contains(sorting.index());
         Join join = plain ? Join.of(segment, sorting.index(), nested.path()) : null;

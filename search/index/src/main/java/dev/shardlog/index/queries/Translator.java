@@ -1,6 +1,8 @@
 package dev.shardlog.index.queries;
 
 import dev.shardlog.index.columns.Ranges;
+import dev.shardlog.index.geo.Area;
+import dev.shardlog.index.geo.AreaClause;
 import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
@@ -24,6 +26,8 @@ import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.Exists;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.GeoBox;
+import dev.shardlog.query.queries.GeoDistance;
 import dev.shardlog.query.queries.Ids;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchAll;
@@ -107,6 +111,10 @@ public final class Translator {
             case DisMax any -> new DisMaxClause(translate(any.queries(), scored), any.tieBreaker());
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
             case Fuzzy fuzzy -> FuzzyTranslator.translate(this, fuzzy.path(), fuzzy.term(), fuzzy.fuzziness(), scored);
+            case GeoBox box ->
+                constant(new AreaClause(scoped(box.path()), Area.box(box.southWest(), box.northEast())), scored);
+            case GeoDistance circle ->
+                constant(new AreaClause(scoped(circle.path()), Area.circle(circle.center(), circle.meters())), scored);
             case Ids ids -> constant(new EnclosedClause(index, "", TermsTranslator.translate(this, ids)), scored);
             case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
             case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));

@@ -29,6 +29,8 @@ import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.Exists;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.GeoBox;
+import dev.shardlog.query.queries.GeoDistance;
 import dev.shardlog.query.queries.Ids;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchAll;
@@ -158,6 +160,8 @@ final class PlainSearcher {
                     Boosting _,
                     PatternMatch _,
                     PhrasePrefix _,
+                    GeoBox _,
+                    GeoDistance _,
                     QueryString _,
                     Slice _,
                     SynonymTerms _,

@@ -8,6 +8,8 @@ import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DateReading;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.GeoPoint;
+import dev.shardlog.documents.values.GeoSpellings;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.documents.values.Values;
@@ -22,6 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One of a search's {@code fields}: values from the source, as their field has read them.
@@ -125,9 +128,24 @@ public record SourceField(
         return parent.isEmpty() || mapping.isNested(parent) ? parent : levelOf(mapping, parent);
     }
 
+    /** Null if a filter of the source has hidden a part of the point. */
+    private @Nullable JsonNode geoJsonOf(JsonNode value) {
+        try {
+            GeoPoint point = new GeoSpellings(path).one(value);
+            ObjectNode json = Json.object().put("type", "Point");
+            json.putArray("coordinates").add(point.lon()).add(point.lat());
+            return json;
+        } catch (Failure partlyHidden) {
+            return null;
+        }
+    }
+
     /** Words a value of the source. Null if the field has left it out. A keyword has yet to be normalised. */
     public @Nullable JsonNode render(JsonNode value) {
         JsonNodeFactory nodes = JsonNodeFactory.instance;
+        if (type == FieldType.GEO_POINT && !value.isNull()) {
+            return geoJsonOf(value);
+        }
         if (value.isObject()) {
             return type == FieldType.COMPLETION ? value : null;
         }
@@ -137,9 +155,10 @@ public record SourceField(
         }
         try {
             return switch (type) {
-                case OBJECT, TEXT, KEYWORD, COMPLETION -> nodes.stringNode(text);
+                case OBJECT, TEXT, KEYWORD, COMPLETION, GEO_POINT -> nodes.stringNode(text);
                 case BOOLEAN -> nodes.booleanNode(Values.truth(path, text));
                 case LONG, INTEGER, SHORT, BYTE -> nodes.numberNode(Values.number(path, type, text));
+                case RANK_FEATURE -> nodes.numberNode(Values.decimal(path, text).floatValue());
                 case FLOAT, HALF_FLOAT -> {
                     var _ = Values.number(path, type, text);
                     yield nodes.numberNode((float) Values.real(Values.number(path, FieldType.FLOAT, text)));

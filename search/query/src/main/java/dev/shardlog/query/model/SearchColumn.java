@@ -26,13 +26,15 @@ import tools.jackson.databind.node.ObjectNode;
  * @param floatIn the indexes that round its values to a {@code float}
  * @param mixedIn the indexes whose longs, and doubles of a dynamic number, have to be read as one column of doubles
  * @param format that of its dates, unless it is the usual one
+ * @param origins null unless the field has points, whose distances it stands for
  */
 public record SearchColumn(
         String path,
         @Nullable FieldType type,
         List<String> floatIn,
         List<String> mixedIn,
-        @Nullable DateFormat format) {
+        @Nullable DateFormat format,
+        @Nullable Origins origins) {
     private static final List<FieldType> WHOLE =
             List.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE);
     private static final List<FieldType> REAL = List.of(FieldType.DOUBLE, FieldType.FLOAT);
@@ -44,7 +46,7 @@ public record SearchColumn(
     }
 
     public SearchColumn(String path, @Nullable FieldType type, List<String> floatIn, List<String> mixedIn) {
-        this(path, type, floatIn, mixedIn, null);
+        this(path, type, floatIn, mixedIn, null, null);
     }
 
     public DateFormat dateFormat() {
@@ -67,6 +69,10 @@ public record SearchColumn(
             if (field == null || field.type() == FieldType.OBJECT) {
                 continue;
             }
+            if (field.type().isSpecial()) {
+                throw Failure.invalid("cannot sort or aggregate by [" + path + "], which is a "
+                        + field.type().label());
+            }
             if (!field.docValues()) {
                 throw Failure.invalid("cannot sort or aggregate by [" + path + "], which "
                         + (field.type() == FieldType.TEXT ? "is text; use a keyword field" : "has no doc values"));
@@ -83,7 +89,7 @@ public record SearchColumn(
                 floatIn.add(mapping.index());
             }
         }
-        return new SearchColumn(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of(), format);
+        return new SearchColumn(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of(), format, null);
     }
 
     static FieldType readAs(FieldType declared) {

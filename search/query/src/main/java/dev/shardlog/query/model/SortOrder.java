@@ -76,13 +76,22 @@ public record SortOrder(
             SearchColumn column = new SearchColumn(path, score ? FieldType.FLOAT : FieldType.KEYWORD);
             return new SortOrder(score ? By.SCORE : By.ID, column, descending, false, 0);
         }
-        if (List.of("_doc", "_shard_doc", "_script", "_geo_distance").contains(path)) {
+        if (List.of("_doc", "_shard_doc", "_script").contains(path)) {
             if (path.endsWith("_doc")) {
                 Json.allow(path, options, "order");
             } else {
                 Unsupported.refuse("sorting by [" + path + "] is not supported");
             }
             return new SortOrder(By.DOC, new SearchColumn(path, FieldType.LONG), descending, false, 0);
+        }
+        if (path.equals("_geo_distance")) {
+            // As in OpenSearch, a hit with no point is infinitely far, and so comes first in falling order.
+            return byColumn(
+                    mappings,
+                    Origins.parseSort(mappings, options, descending),
+                    options,
+                    descending,
+                    descending ? "_first" : "_last");
         }
         Json.allow(
                 "sort", options, "order", "mode", "missing", "unmapped_type", "nested", "nested_path", "nested_filter");
@@ -94,11 +103,16 @@ public record SortOrder(
             }
             column = new SearchColumn(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
         }
+        String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
+        return byColumn(mappings, column, options, descending, missing);
+    }
+
+    private static SortOrder byColumn(
+            List<Mapping> mappings, SearchColumn column, JsonNode options, boolean descending, String missing) {
         NestedSort nested = NestedSort.parse(mappings, column, options, descending);
         boolean greatest = nested != null
                 ? nested.mode() == NestedSort.Mode.MAX
                 : Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
-        String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
         return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending), nested);
     }
 

@@ -259,7 +259,9 @@ final class FieldQueries {
         }
         Field named = field(pattern);
         List<Query> any = new ArrayList<>();
-        for (String path : matching(named != null && named.type() == FieldType.OBJECT ? pattern + ".*" : pattern)) {
+        for (String path : pathsOf(named != null && named.type() == FieldType.OBJECT ? pattern + ".*" : pattern)
+                .filter(each -> isSearchable(field(each)))
+                .toList()) {
             countClause();
             any.add(hasValue(path, requireNonNull(field(path))));
         }
@@ -280,9 +282,12 @@ final class FieldQueries {
                 : new ConstantScore(new Bool(List.of(), List.of(), queries, List.of(), 0));
     }
 
-    /** The paths that fit a pattern and can be searched, multi-fields included, in order. */
+    /** The paths that fit a pattern and can be searched for a value, multi-fields included, in order. */
     List<String> matching(String pattern) {
-        return pathsOf(pattern).filter(path -> isSearchable(field(path))).toList();
+        return pathsOf(pattern)
+                .filter(path -> isSearchable(field(path))
+                        && !requireNonNull(field(path)).type().isSpecial())
+                .toList();
     }
 
     /** The same, whether or not they can be searched. */
@@ -313,6 +318,10 @@ final class FieldQueries {
         Field field = field(path);
         if (field != null && field.type() == FieldType.COMPLETION) {
             throw Failure.invalid("[" + path + "] is a completion, which only [suggest] can search");
+        }
+        if (field != null && field.type().isSpecial()) {
+            throw Failure.invalid("this query is not supported on [" + path + "], which is a "
+                    + field.type().label());
         }
         if (field != null && !field.indexed() && !field.docValues()) {
             throw Failure.invalid("cannot search on field [" + path + "] since it is not indexed");

@@ -15,6 +15,8 @@ public sealed interface Query
                 Enclosed,
                 Exists,
                 Fuzzy,
+                GeoBox,
+                GeoDistance,
                 Ids,
                 Match,
                 MatchAll,

@@ -193,6 +193,10 @@ public final class QueryParser {
             case "dis_max" -> Boost.around(DisMax.parse(this, body), body);
             case "exists" -> Boost.around(Exists.parse(fields, body), body);
             case "fuzzy" -> onField(kind, body, "value", Fuzzy::parse);
+            case "geo_bounding_box" -> Boost.around(GeoBox.parse(fields, body), body);
+            case "geo_distance" -> Boost.around(GeoDistance.parse(fields, body), body);
+            case "distance_feature" -> Boost.around(Features.parseDistance(fields, body), body);
+            case "rank_feature" -> Boost.around(Features.parseRank(fields, body), body);
             case "ids" -> Boost.around(Ids.parse(fields, body), body);
             case "match" -> onField(kind, body, "query", Match::parse);
             case "match_all" -> Boost.around(MatchAll.parse(body), body);

@@ -1,9 +1,14 @@
 package dev.shardlog.query.queries;
 
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.GeoSpellings;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.documents.values.Unsupported;
+import dev.shardlog.query.model.Distances;
+import dev.shardlog.query.model.Origins;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.runtime.Failure;
@@ -96,21 +101,26 @@ public sealed interface ScoreFunction {
                     Json.label(curve), Json.object().setAll((ObjectNode) body).without("multi_value_mode"));
             JsonNode options = only.getValue();
             Json.allow(Json.label(curve), options, "origin", "offset", "scale", "decay");
-            SearchColumn column = numbersOf(fields, only.getKey(), false);
+            Field field = fields.mapping().searchable(only.getKey());
+            SearchColumn column = field != null && field.type() == FieldType.GEO_POINT
+                    ? Origins.metersFrom(only.getKey(), new GeoSpellings("origin").one(options.path("origin")))
+                    : numbersOf(fields, only.getKey(), false);
             boolean dates = column.type() == FieldType.DATE;
-            double origin = dates
-                    ? (double) fields.millisOf(
-                            "origin",
-                            options.has("origin") ? Json.scalar("origin", options.get("origin")) : "now",
-                            column.dateFormat(),
-                            false)
-                    : Json.number(options, "origin", Double.NaN);
+            double origin = column.origins() != null
+                    ? 0
+                    : dates
+                            ? (double) fields.millisOf(
+                                    "origin",
+                                    options.has("origin") ? Json.scalar("origin", options.get("origin")) : "now",
+                                    column.dateFormat(),
+                                    false)
+                            : Json.number(options, "origin", Double.NaN);
             Decay parsed = new Decay(
                     column,
                     curve,
                     origin,
-                    lengthOf(options, "offset", dates),
-                    lengthOf(options, "scale", dates),
+                    lengthOf(options, "offset", column),
+                    lengthOf(options, "scale", column),
                     Json.number(options, "decay", 0.5));
             if (Double.isNaN(origin)
                     || parsed.scale <= 0
@@ -124,8 +134,11 @@ public sealed interface ScoreFunction {
             return parsed;
         }
 
-        private static double lengthOf(JsonNode options, String name, boolean dates) {
-            return dates && options.has(name)
+        private static double lengthOf(JsonNode options, String name, SearchColumn column) {
+            if (column.origins() != null && options.has(name)) {
+                return Distances.meters(name, options.get(name), 1);
+            }
+            return column.type() == FieldType.DATE && options.has(name)
                     ? (double) TimeSpan.millis(name, Json.scalar(name, options.get(name)))
                     : Json.number(options, name, 0);
         }
@@ -136,6 +149,40 @@ public sealed interface ScoreFunction {
                 case GAUSS -> Math.pow(decay, scales * scales);
                 case EXP -> Math.pow(decay, scales);
                 case LINEAR -> Math.max(0, 1 - scales * (1 - decay));
+            };
+        }
+    }
+
+    /** A {@code distance_feature}: 1 at the origin, and a half at {@code pivot} from it, for a document's nearest value. */
+    @WireName("Nearness")
+    record Nearness(SearchColumn column, double origin, double pivot) implements ScoreFunction {
+        public double of(double value) {
+            return pivot / (pivot + Math.abs(value - origin));
+        }
+    }
+
+    /**
+     * A {@code rank_feature}, of a document's greatest value.
+     *
+     * @param pivot for a logarithm, what is added first
+     */
+    @WireName("RankCurve")
+    record RankCurve(SearchColumn column, Shape shape, float pivot, float exponent) implements ScoreFunction {
+        public enum Shape {
+            SATURATION,
+            LOG,
+            SIGMOID,
+            LINEAR
+        }
+
+        /** It never falls as the {@linkplain RankFeature#code code} rises. */
+        public double of(long code) {
+            float value = RankFeature.valueOf(code);
+            return switch (shape) {
+                case SATURATION -> 1 - pivot / (value + pivot);
+                case LOG -> Math.log((double) pivot + value);
+                case SIGMOID -> 1 - 1 / (Math.pow((double) value / pivot, exponent) + 1);
+                case LINEAR -> value;
             };
         }
     }

@@ -170,8 +170,8 @@ final class CsvColumn {
     void write(String cell, JsonGenerator out) {
         Type type = switch (mapped) {
             case null -> type();
-            case TEXT, COMPLETION, KEYWORD, DATE, OBJECT -> Type.TEXT;
-            case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT ->
+            case TEXT, COMPLETION, KEYWORD, DATE, OBJECT, GEO_POINT -> Type.TEXT;
+            case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, RANK_FEATURE ->
                 type() == Type.TEXT ? typeAlone(cell) : type();
         };
         write(cell, type, out);

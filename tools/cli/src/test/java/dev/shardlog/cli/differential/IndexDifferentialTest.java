@@ -33,6 +33,12 @@ class IndexDifferentialTest {
     @ValueSource(strings = {"indexes.txt", "typing.txt", "platforms.txt", "ranking.txt"})
     void scriptedRequestsAgree(String script, Servers servers) throws IOException {
         Twins twins = servers.twins();
+        play(script, twins, true);
+        twins.assertAgreed();
+    }
+
+    /** @param typed whether errors must have the same types */
+    static void play(String script, Twins twins, boolean typed) throws IOException {
         for (String request : resource(script).replace('\'', '"').split("\n(?! )", -1)) {
             String[] parts = (request + " ").split(" ", 3);
             if (request.startsWith("REFUSED ")) {
@@ -43,10 +49,14 @@ class IndexDifferentialTest {
                         .as(request)
                         .isEqualTo(400);
             } else if (!request.isBlank() && !request.startsWith("#")) {
-                twins.sendTyped(parts[0], parts[1], parts[2].isBlank() ? "" : parts[2].strip() + "\n");
+                String body = parts[2].isBlank() ? "" : parts[2].strip() + "\n";
+                if (typed) {
+                    twins.sendTyped(parts[0], parts[1], body);
+                } else {
+                    twins.send(parts[0], parts[1], body);
+                }
             }
         }
-        twins.assertAgreed();
     }
 
     /** The high-level Java client sends this with every deletion. */
