@@ -40,7 +40,7 @@ public final class SegmentJobs {
     private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(3);
 
     /** About a quarter of a second's work. */
-    private static final long BYTES_PER_WORKER = 2 << 20;
+    private static final long BYTES_PER_WORKER = 4 << 20;
 
     /** What so much usual text counts as. With less room, fewer workers work, and segments stay large. */
     private static final long HEAP_PER_WORKER = 24 * BYTES_PER_WORKER;

@@ -141,14 +141,20 @@ final class Transfer {
             IndexFiles.Identity file = files.get(finished);
             IndexOutput output = out != null ? out : folder.createOutput(file.name(), IOContext.DEFAULT);
             out = output;
-            int length = (int) Math.min(bytes.length - at, file.length() - output.getFilePointer());
+            // The footer's checksum covers all but itself.
+            long covered = file.length() - Long.BYTES;
+            long stop = output.getFilePointer() < covered ? covered : file.length();
+            int length = (int) Math.min(bytes.length - at, stop - output.getFilePointer());
             output.writeBytes(bytes, at, length);
             at += length;
+            if (output.getFilePointer() == covered && output.getChecksum() != file.checksum()) {
+                throw damaged(file.name() + " fails its checksum");
+            }
             if (output.getFilePointer() == file.length()) {
                 out = null;
                 output.close();
-                if (!IndexFiles.holds(folder, file)) {
-                    throw damaged(file.name() + " fails its checksum");
+                if (!IndexFiles.endsAs(folder, file)) {
+                    throw damaged(file.name() + " has the wrong footer");
                 }
                 finished++;
             }
@@ -160,7 +166,7 @@ final class Transfer {
         if (sizeOf(listed) != offer.bytes()
                 || listed.stream().map(IndexFiles.Identity::name).distinct().count() != listed.size()
                 || !listed.stream()
-                        .allMatch(file -> file.length() > 0
+                        .allMatch(file -> file.length() > Long.BYTES
                                 && file.name().startsWith(prefix)
                                 && file.name().matches("\\w[\\w.-]*"))) {
             throw damaged("its list of files is wrong");

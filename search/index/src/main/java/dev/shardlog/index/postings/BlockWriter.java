@@ -84,10 +84,56 @@ final class BlockWriter {
         }
     }
 
+    /** Adds some {@linkplain PlacedTerms.Sorted places}. */
+    void copy(long[] places, int from, int to) throws IOException {
+        for (int at = from; at < to; ) {
+            int doc = (int) (places[at] >>> Integer.SIZE);
+            int end = at + 1;
+            while (end < to && places[end] >>> Integer.SIZE == doc) {
+                end++;
+            }
+            makeRoom(1, end - at);
+            docs[count] = doc;
+            repeats[count++] = end - at - 1;
+            positions[words++] = (int) places[at];
+            while (++at < end) {
+                positions[words++] = (int) (places[at] - places[at - 1]);
+            }
+        }
+    }
+
     /** Adds the live documents of a block. Which are dead cannot be predicted, so each is written, and a dead one overwritten. */
     void copy(BlockReader block, DocMap map) throws IOException {
         makeRoom(block.count(), block.words());
         block.load(true);
+        if (block.words() == 1) {
+            int doc = block.docBefore() + block.gap(0) + 1;
+            docs[count] = map.numberOf(doc);
+            repeats[count] = 0;
+            positions[words] = block.position(0);
+            count += map.liveBit(doc);
+            words += map.liveBit(doc);
+        } else if (block.words() == block.count()) {
+            copyWithoutRepeats(block, map);
+        } else {
+            copyWithRepeats(block, map);
+        }
+    }
+
+    private void copyWithoutRepeats(BlockReader block, DocMap map) {
+        int kept = 0;
+        for (int i = 0, doc = block.docBefore(); i < block.count(); i++) {
+            doc += block.gap(i) + 1;
+            docs[count + kept] = map.numberOf(doc);
+            repeats[count + kept] = 0;
+            positions[words + kept] = block.position(i);
+            kept += map.liveBit(doc);
+        }
+        count += kept;
+        words += kept;
+    }
+
+    private void copyWithRepeats(BlockReader block, DocMap map) {
         int kept = count;
         for (int i = 0, doc = block.docBefore(), word = 0, wasLive = 0; i < block.count(); i++) {
             doc += block.gap(i) + 1;
@@ -123,7 +169,9 @@ final class BlockWriter {
 
     /** Enters the term with the documents that were added since the last, unless there were none. */
     void endTerm(BytesRef term, TermWriter terms) throws IOException {
-        if (count > 0) {
+        if (words == 1) {
+            writeSingle();
+        } else if (count > 0) {
             writeBlock(0);
         }
         if (docFreq > 0) {
@@ -132,6 +180,21 @@ final class BlockWriter {
         lastDoc = -1;
         docFreq = 0;
         totalTermFreq = 0;
+    }
+
+    /** A last block of one occurrence, as most terms have. Entering the loops of a longer one would cost more than it does. */
+    private void writeSingle() throws IOException {
+        int gap = docs[0] - lastDoc - 1;
+        int position = hasPositions ? positions[0] : 0;
+        Invariants.require((gap | position) >= 0, "documents and positions come in order");
+        docsOfField.set(docs[0]);
+        out.reserve(HEADER_BYTES);
+        out.int16((widthOf(position) << (2 * WIDTH_BITS)) | widthOf(gap));
+        out.bits(gap | ((long) position << widthOf(gap)), widthOf(gap) + widthOf(position));
+        docFreq++;
+        totalTermFreq++;
+        count = 0;
+        words = 0;
     }
 
     private void writeBlock(int skip) throws IOException {

@@ -11,6 +11,8 @@ final class DocMap {
     /** For each word of {@code live}, the new number of its first live document. */
     private final int[] firsts;
 
+    private final int maxDoc;
+
     /** @param liveDocs null if all are live */
     DocMap(int first, int maxDoc, @Nullable Bits liveDocs) {
         FixedBitSet bits = new FixedBitSet(maxDoc);
@@ -18,12 +20,18 @@ final class DocMap {
         if (liveDocs != null) {
             liveDocs.applyMask(bits, 0);
         }
+        this.maxDoc = maxDoc;
         this.live = bits.getBits();
         this.firsts = new int[live.length + 1];
         firsts[0] = first;
         for (int word = 0; word < live.length; word++) {
             firsts[word + 1] = firsts[word] + Long.bitCount(live[word]);
         }
+    }
+
+    /** Whether every document keeps its number. */
+    boolean isIdentity() {
+        return firsts[0] == 0 && end() == maxDoc;
     }
 
     /** 1 if it is live, or else 0. */

@@ -19,6 +19,7 @@ import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Writes a segment's two files. Numbers of no stated width take seven bits a byte.
@@ -103,12 +104,28 @@ final class FieldsWriter extends FieldsConsumer {
         List<TermSource> sources = new ArrayList<>();
         for (Part part : parts) {
             Terms own = part.fields().terms(field.name);
-            if (own != null) {
+            if (parts.size() == 1
+                    && own instanceof PlacedTerms placed
+                    && options == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS
+                    && part.map().isIdentity()) {
+                writePlaced(placed.sorted(), terms, blocks);
+            } else if (own != null) {
                 sources.add(TermSource.of(own, options, part.map()));
             }
         }
         new TermMerger(sources).writeTo(terms, blocks);
         return terms.finish(blocks.docCountOfField());
+    }
+
+    private static void writePlaced(PlacedTerms.Sorted sorted, TermWriter terms, BlockWriter blocks)
+            throws IOException {
+        BytesRef term = new BytesRef(sorted.text());
+        for (int rank = 0; rank < sorted.size(); rank++) {
+            term.offset = sorted.textStarts()[rank];
+            term.length = sorted.textStarts()[rank + 1] - term.offset;
+            blocks.copy(sorted.places(), sorted.placeStarts()[rank], sorted.placeStarts()[rank + 1]);
+            blocks.endTerm(term, terms);
+        }
     }
 
     private static void writeSummaries(Map<Integer, FieldSummary> summaries, IndexOutput out) throws IOException {

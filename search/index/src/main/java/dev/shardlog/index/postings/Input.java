@@ -78,7 +78,7 @@ final class Input {
     }
 
     void bytes(byte[] into, int start, int count) {
-        System.arraycopy(bytes, at, into, start, count);
+        ShortCopy.copy(bytes, at, into, start, count);
         at += count;
     }
 

@@ -60,8 +60,14 @@ final class Output {
     }
 
     void bytes(byte[] from, int start, int count) {
-        System.arraycopy(from, start, bytes, at, count);
+        ShortCopy.copy(from, start, bytes, at, count);
         at += count;
+    }
+
+    /** So many bits, and padding to a byte. */
+    void bits(long value, int width) {
+        BitUtil.VH_LE_LONG.set(bytes, at, value);
+        at += (width + 7) >>> 3;
     }
 
     /** Gives each value so many bits, lowest first. Only another such run, or {@link #align}, may follow. */

@@ -11,6 +11,7 @@ final class TermMerger {
 
     private final BytesRef[] terms;
     private final long[] keys;
+    private final long[] secondKeys;
 
     /** The places of the sources that have the least term. */
     private final int[] least;
@@ -22,6 +23,7 @@ final class TermMerger {
         this.left = sources.length;
         this.terms = new BytesRef[left];
         this.keys = new long[left];
+        this.secondKeys = new long[left];
         this.least = new int[left];
         for (int place = left - 1; place >= 0; place--) {
             step(place);
@@ -58,7 +60,8 @@ final class TermMerger {
         }
         int count = 1;
         for (int i = 1; i < tied; i++) {
-            int order = TermOrder.breakTie(terms[least[i]], terms[least[0]]);
+            int order = Long.compare(secondKeys[least[i]], secondKeys[least[0]]);
+            order = order != 0 ? order : TermOrder.breakSecondTie(terms[least[i]], terms[least[0]]);
             if (order <= 0) {
                 count = order < 0 ? 0 : count;
                 least[count++] = least[i];
@@ -72,11 +75,13 @@ final class TermMerger {
         if (term != null) {
             terms[place] = term;
             keys[place] = TermOrder.keyOf(term);
+            secondKeys[place] = TermOrder.secondKeyOf(term);
         } else {
             int after = --left - place;
             System.arraycopy(sources, place + 1, sources, place, after);
             System.arraycopy(terms, place + 1, terms, place, after);
             System.arraycopy(keys, place + 1, keys, place, after);
+            System.arraycopy(secondKeys, place + 1, secondKeys, place, after);
         }
     }
 }

@@ -18,7 +18,7 @@ final class TermReader extends BaseTermsEnum {
     private final FieldTerms field;
     private final Input in;
     private final long size;
-    private final BytesRef term = new BytesRef(3 * Long.BYTES);
+    private final BytesRef term = new BytesRef(4 * Long.BYTES);
     private @Nullable RandomAccessInput index;
     private long ord = -1;
     private int docFreq;

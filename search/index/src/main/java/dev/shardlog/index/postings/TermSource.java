@@ -40,7 +40,7 @@ sealed interface TermSource {
         }
     }
 
-    /** Any other: a new batch, a column that has changed, or a segment in Lucene's format. */
+    /** Any other: the keywords of a new batch, a column that has changed, or a segment in Lucene's format. */
     final class Foreign implements TermSource {
         private final TermsEnum terms;
         private final DocMap map;

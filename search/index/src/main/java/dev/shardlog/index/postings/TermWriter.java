@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.StringHelper;
 
 /**
  * Writes one field's terms, which come in order, in groups of 16.
@@ -22,7 +23,12 @@ final class TermWriter {
 
     private final Output out;
     private final long termsAt;
+    /** The term before, but only if its keys do not hold all of it. */
     private final BytesRefBuilder previous = new BytesRefBuilder();
+
+    private long previousKey;
+    private long previousSecondKey;
+    private int previousLength;
     private long[] index = new long[2];
     private int indexed;
     private long postingsAt;
@@ -38,14 +44,13 @@ final class TermWriter {
 
     void add(BytesRef term, int docFreq, long totalTermFreq, long postingsEnd) throws IOException {
         out.reserve(6 * Output.NUMBER_BYTES + term.length);
-        int shared = 0;
+        int shared = follow(term);
         if (terms++ % GROUP_TERMS == 0) {
             index = ArrayUtil.grow(index, indexed + 2);
-            index[indexed++] = TermOrder.keyOf(term);
+            index[indexed++] = previousKey;
             index[indexed++] = out.position();
             out.number(postingsAt);
-        } else {
-            shared = TermOrder.sharedBytes(previous.get(), term);
+            shared = 0;
         }
         out.number(shared);
         out.number(term.length - shared);
@@ -55,10 +60,28 @@ final class TermWriter {
             out.number(totalTermFreq - docFreq);
         }
         out.number(postingsEnd - postingsAt);
-        previous.copyBytes(term);
         postingsAt = postingsEnd;
         sumDocFreq += docFreq;
         sumTotalTermFreq += totalTermFreq;
+    }
+
+    /** Makes it the previous term, and returns how many bytes it shares with the last one. */
+    private int follow(BytesRef term) {
+        long key = TermOrder.keyOf(term);
+        long secondKey = TermOrder.secondKeyOf(term);
+        int bits = Long.numberOfLeadingZeros(key ^ previousKey);
+        bits += (bits / Long.SIZE) * Long.numberOfLeadingZeros(secondKey ^ previousSecondKey);
+        int shared = Math.min(bits / Byte.SIZE, Math.min(term.length, previousLength));
+        if (term.length > TermOrder.KEYS_BYTES) {
+            if (shared == TermOrder.KEYS_BYTES && previousLength > shared) {
+                shared = StringHelper.bytesDifference(previous.get(), term);
+            }
+            previous.copyBytes(term);
+        }
+        previousKey = key;
+        previousSecondKey = secondKey;
+        previousLength = term.length;
+        return shared;
     }
 
     FieldSummary finish(int docCount) throws IOException {

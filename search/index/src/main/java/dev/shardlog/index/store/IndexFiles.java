@@ -35,6 +35,15 @@ public final class IndexFiles {
         }
     }
 
+    /** Reads only the footer, for a caller that has checked the rest as it wrote it. */
+    public static boolean endsAs(CheckedFolder folder, Identity file) {
+        try {
+            return identify(folder, file.name()).equals(file);
+        } catch (IOException absentOrDamaged) {
+            return false;
+        }
+    }
+
     /** Reads the whole file. */
     public static boolean holds(CheckedFolder folder, Identity file) {
         try {

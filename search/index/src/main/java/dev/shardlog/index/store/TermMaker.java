@@ -10,6 +10,7 @@ import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.documents.writes.ParsedSource;
 import dev.shardlog.index.analysis.WorkMeter;
+import dev.shardlog.index.text.AsciiWords;
 import dev.shardlog.index.text.Words;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -70,6 +71,9 @@ final class TermMaker implements DocumentWalker.Sink {
     private static final int STEPS_PER_TEXT = 64;
 
     private static final int STEPS_PER_CHAR = 8;
+
+    /** From so many characters on, copying a text is quicker than counting its bytes. */
+    private static final int LONG_TEXT = 32;
 
     private final Mapping mapping;
     private final Bounds bounds;
@@ -218,12 +222,9 @@ final class TermMaker implements DocumentWalker.Sink {
     }
 
     private static int utf8Length(String text) {
-        // This loop has no branch, and is several times as quick as counting.
-        int any = 0;
-        for (int at = 0; at < text.length(); at++) {
-            any |= text.charAt(at);
-        }
-        return any < 0x80 ? text.length() : UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
+        return text.length() >= LONG_TEXT && AsciiWords.isAscii(text)
+                ? text.length()
+                : UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
     }
 
     @Override

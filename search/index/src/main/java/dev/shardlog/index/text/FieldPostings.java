@@ -2,27 +2,32 @@ package dev.shardlog.index.text;
 
 import static dev.shardlog.index.text.FieldWords.high;
 
+import dev.shardlog.index.postings.PlacedTerms;
 import dev.shardlog.index.postings.PlainPostings;
 import java.io.IOException;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SlowImpactsEnum;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** One field, inverted: for each term in order, where it occurs. The statistics are counted only if they are asked for. */
-final class FieldPostings extends Terms {
+final class FieldPostings extends PlacedTerms {
     private final FieldWords field;
-    private final WordList.Sorted terms;
+    private final Sorted terms;
     private final long[] places;
 
     FieldPostings(FieldWords field) {
         this.field = field;
         this.terms = field.words.sorted();
         this.places = terms.places();
+    }
+
+    @Override
+    protected Sorted sorted() {
+        return terms;
     }
 
     @Override

@@ -39,19 +39,28 @@ final class FieldWords implements Words {
         position = -1;
     }
 
-    /** @param step how many positions it is past the word before */
-    void word(byte[] bytes, int offset, int length, int step) {
-        // A filter may drop a first word and keep one that stood in its place.
-        position = Math.max(0, position + step);
-        words.add(bytes, offset, length, pair(docs[docCount - 1], position));
-        wordCount++;
-        ends[docCount - 1] = wordCount;
-        lengths[docCount - 1] += step > 0 ? 1 : 0;
+    /** @param bounds the start and the end of each of some words that follow each other, up to {@code end} */
+    void words(byte[] bytes, int[] bounds, int end) {
+        long place = pair(docs[docCount - 1], 0) + position;
+        for (int word = 0; word < end; word += 2) {
+            words.add(bytes, bounds[word], bounds[word + 1] - bounds[word], ++place);
+        }
+        position += end / 2;
+        count(end / 2, end / 2);
     }
 
     @Override
     public void word(BytesRef word, int step) {
-        word(word.bytes, word.offset, word.length, step);
+        // A filter may drop a first word and keep one that stood in its place.
+        position = Math.max(0, position + step);
+        words.add(word.bytes, word.offset, word.length, pair(docs[docCount - 1], position));
+        count(1, step > 0 ? 1 : 0);
+    }
+
+    private void count(int added, int inLength) {
+        wordCount += added;
+        ends[docCount - 1] = wordCount;
+        lengths[docCount - 1] += inLength;
     }
 
     @Override

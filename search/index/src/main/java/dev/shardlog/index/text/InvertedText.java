@@ -32,6 +32,9 @@ public final class InvertedText {
     /** @param standard whether the analyser is Lucene's standard one, without stop words */
     public void add(int doc, String name, String text, Analyzer analyzer, boolean standard) {
         FieldWords field = beginValue(doc, name);
+        if (standard && AsciiWords.isPlain(text) && ascii.add(text, field)) {
+            return;
+        }
         // Half of a surrogate pair at the end of the tokeniser's buffer costs words, so dividing would change which.
         if (!standard || !UnicodeUtil.validUTF16String(text)) {
             field.analyse(analyzer, text);

@@ -1,5 +1,6 @@
 package dev.shardlog.index.text;
 
+import dev.shardlog.index.postings.PlacedTerms.Sorted;
 import dev.shardlog.runtime.Bytes;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -20,15 +21,6 @@ final class WordList {
     private static final int GOES_ON = KEY_BYTES + 1;
     private static final long[] NONE = new long[0];
 
-    /**
-     * The terms in order.
-     *
-     * @param places term after term, each one's as they came
-     * @param textStarts for each term, and one more
-     * @param placeStarts likewise
-     */
-    record Sorted(int size, byte[] text, int[] textStarts, long[] places, int[] placeStarts) {}
-
     private long[] keys = NONE;
     private long[] values = NONE;
     private int count;
@@ -45,7 +37,19 @@ final class WordList {
             values = grown(values, 1);
         }
         keys[count] = keyOf(bytes, offset, length);
-        values[count++] = length <= KEY_BYTES ? place : addTail(bytes, offset, length, place);
+        if (length > 2 * KEY_BYTES || offset + 2 * Long.BYTES > bytes.length) {
+            values[count++] = length <= KEY_BYTES ? place : addTail(bytes, offset, length, place);
+            return;
+        }
+        // Whether a word is long cannot be predicted. So each gets a tail, and that of a short one is overwritten.
+        if (tailCount + 2 > tails.length) {
+            tails = grown(tails, 2);
+        }
+        int isLong = (KEY_BYTES - length) >> (Integer.SIZE - 1);
+        tails[tailCount] = keyOf(bytes, offset + KEY_BYTES, (length - KEY_BYTES) & isLong);
+        tails[tailCount + 1] = place;
+        values[count++] = (place & ~isLong) | (tailCount & isLong);
+        tailCount += 2 & isLong;
     }
 
     private int addTail(byte[] bytes, int offset, int length, long place) {

@@ -2,6 +2,7 @@ package dev.shardlog.index.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.index.postings.PlacedTerms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ class WordListTest {
             expected.computeIfAbsent(word, first -> new ArrayList<>()).add(place);
         }
 
-        WordList.Sorted sorted = words.sorted();
+        PlacedTerms.Sorted sorted = words.sorted();
 
         List<Map.Entry<BytesRef, List<Long>>> found = new ArrayList<>();
         for (int rank = 0; rank < sorted.size(); rank++) {

@@ -29,6 +29,8 @@ public final class PartitionBench {
             Map.entry("set", "keys.preload_fraction=1"),
             // Of the scenario's 256. Each brings 78,125 products and 1,562 writes a second.
             Map.entry("shards", "8"),
+            // Multiplies those writes.
+            Map.entry("speed", "1"),
             // Among how many a search is shared, which decides how many sources each reads. 0 for as many as it takes.
             Map.entry("partitions", "0"),
             Map.entry("searches", "0"),
@@ -125,7 +127,7 @@ public final class PartitionBench {
     private void play(SteadyCopy copy, SteadyFeed feed, BlockingQueue<String> searches) throws Exception {
         int rounds = (number("warm_s") + number("timed_s")) * ROUNDS_PER_S;
         int products = number("shards") * (ALL_PRODUCTS / ALL_SHARDS);
-        long writes = (long) number("shards") * ALL_WRITES_PER_S / ALL_SHARDS / ROUNDS_PER_S;
+        long writes = (long) number("shards") * number("speed") * ALL_WRITES_PER_S / ALL_SHARDS / ROUNDS_PER_S;
         BlockingQueue<List<Entry>> drawn = new ArrayBlockingQueue<>(ROUNDS_PER_S / 2);
         repeat("feed", rounds, () -> drawn.put(feed.next(writes)));
         List<String> kinds = Pattern.compile(",")

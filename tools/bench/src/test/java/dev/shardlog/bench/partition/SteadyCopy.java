@@ -52,7 +52,7 @@ import java.util.stream.IntStream;
  */
 final class SteadyCopy {
     private static final long CHECKPOINT_NS = 15_000_000_000L;
-    private static final long JOB_BYTES = 2 << 20;
+    private static final long JOB_BYTES = 4 << 20;
     private static final int MOST_INVERTS = 6;
     private static final int MOST_MERGES = 4;
 
