@@ -245,6 +245,20 @@ public final class HttpApi implements AutoCloseable {
         return json("PUT", "/_log/jobs/" + escape(target), Map.of("reindex", alias), JobView.class);
     }
 
+    /**
+     * Makes an index that is to take an alias's place, or finds that job. Fill it with the catalog as of {@code since} while the job
+     * is {@link JobView#LOADING}, and then call again with {@code loaded}.
+     *
+     * @param loader unique to this attempt. Only the last to have called may say that the index is loaded
+     */
+    public CompletableFuture<JobView> reload(String alias, String since, String target, String loader, boolean loaded) {
+        return json(
+                "PUT",
+                "/_log/jobs/" + escape(target),
+                Map.of("reload", alias, "since", since, "loader", loader, "loaded", loaded),
+                JobView.class);
+    }
+
     public CompletableFuture<JobView.Listing> jobs() {
         return json("GET", "/_log/jobs", null, JobView.Listing.class);
     }

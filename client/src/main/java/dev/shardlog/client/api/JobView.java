@@ -4,13 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restore or a reindex.
+ * A restore, a reindex or a reload.
  *
  * @param index the one that it fills
  * @param source the one that it reads
- * @param alias the one that a reindex swaps; null for a restore
+ * @param alias the one that it swaps; null for a restore
  * @param at the instant that it copies, and that a reindex follows the log from
- * @param state {@code copying}, {@code following}, {@code done} or {@code failed}
+ * @param state {@code loading}, {@code copying}, {@code following}, {@code done} or {@code failed}
  * @param documents how many the copied shards had
  * @param replayed how many records of the log it has read
  * @param reason why it has failed, or what it waits for; else empty
@@ -26,6 +26,7 @@ public record JobView(
         long documents,
         long replayed,
         String reason) {
+    public static final String LOADING = "loading";
     public static final String DONE = "done";
     public static final String FAILED = "failed";
 

@@ -19,10 +19,18 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restore or a reindex, as the metadata keeps it under {@code jobs/TARGET}. Repeating any of its writes is harmless, so the
- * next {@link JobRun} goes on from the last progress that was stored.
+ * A restore, a reindex or a reload, as the metadata keeps it under {@code jobs/TARGET}. The next {@link JobRun} goes on from the last
+ * progress that was stored.
+ *
+ * @param reload null unless it is one
  */
-record Job(Order order, Runner runner, Progress progress, Stage stage, String failure) {
+record Job(
+        Order order,
+        Runner runner,
+        Progress progress,
+        Stage stage,
+        String failure,
+        @Nullable Reload reload) {
     static final String PREFIX = "jobs/";
 
     /**
@@ -49,8 +57,18 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
      */
     record Progress(List<Integer> copied, long[] needed, long documents, long replayed, String note) {}
 
+    /**
+     * A reload's first copy is a file, which a client loads. Its {@link Progress#needed} stays at the bases from before its time.
+     *
+     * @param loader the last client to have begun, and the only one that may say that the file is loaded
+     * @param read by shard, the first position whose write has not been logged again
+     * @param written by shard, a position that divides the repeats of the writes before those from the repeats of later ones
+     */
+    record Reload(String loader, long[] read, long[] written) {}
+
     /** Their names are stored. */
     enum Stage {
+        LOADING,
         COPYING,
         FOLLOWING,
         DONE,
@@ -81,15 +99,19 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
     }
 
     Job runBy(Runner next) {
-        return new Job(order, next, progress, stage, failure);
+        return new Job(order, next, progress, stage, failure, reload);
     }
 
     Job at(Stage next, Progress reached) {
-        return new Job(order, runner, reached, next, failure);
+        return new Job(order, runner, reached, next, failure, reload);
+    }
+
+    Job with(@Nullable Reload next) {
+        return new Job(order, runner, progress, stage, failure, next);
     }
 
     Job failed(String why) {
-        return new Job(order, runner, progress, Stage.FAILED, why);
+        return new Job(order, runner, progress, Stage.FAILED, why, reload);
     }
 
     /** Why it cannot go on in this state, or null if it can. */
@@ -102,8 +124,7 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
             return "the cluster was recovered meanwhile, so [" + name() + "] may have lost writes";
         }
         for (Shard shard : state.shards()) {
-            long tail = order.tails[shard.number()];
-            if (shard.chain().writesBetween(tail, Long.MAX_VALUE) < Long.MAX_VALUE - tail) {
+            if (hasGapFrom(shard, order.tails[shard.number()])) {
                 return "shard " + shard.number() + " has got a gap meanwhile, so [" + name() + "] may have lost writes";
             }
         }
@@ -111,6 +132,10 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
             return "the alias [" + order.alias + "] was changed meanwhile";
         }
         return null;
+    }
+
+    static boolean hasGapFrom(Shard shard, long position) {
+        return shard.chain().writesBetween(position, Long.MAX_VALUE) < Long.MAX_VALUE - position;
     }
 
     /** Null unless it is an alias of one index, which takes its writes. The swap of any other would hold and mark nothing. */

@@ -9,6 +9,7 @@ import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.names.IndexClient;
+import dev.shardlog.query.reads.ChangeClient;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Done;
@@ -37,6 +38,7 @@ record JobContext(
         Metadata metadata,
         ClusterCalls cluster,
         DocumentClient documents,
+        ChangeClient changes,
         IndexClient indexes,
         Offload offload,
         JobMemory memory) {

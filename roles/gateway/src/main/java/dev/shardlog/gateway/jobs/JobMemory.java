@@ -13,6 +13,8 @@ final class JobMemory {
     /** A document is held as it arrived, as a write, and in the request to the log. */
     private static final int COPIES = 3;
 
+    private static final int CHANGE_PAGES = 8;
+
     /** For pages of the log, while they are decoded. It is apart, so that no read waits for another job's writes. */
     final MemoryQueue logPages;
 
@@ -21,6 +23,9 @@ final class JobMemory {
 
     /** Room for the largest block, for each read of the log. Answers can arrive faster than the loop drops those that have no room. */
     final MemoryQueue logReads;
+
+    /** For pages of changes, which are asked for only to learn what was declined. */
+    final MemoryQueue changePages;
 
     private final Loop loop;
     private final HeapPool pool;
@@ -31,6 +36,7 @@ final class JobMemory {
         this.pool = searches.pool();
         this.documents = new MemoryQueue(loop, searches.mostForOne(), searches.pool());
         this.logPages = MemoryQueue.withoutFloor(loop, searches.mostForOne() / 4, searches.pool());
+        this.changePages = MemoryQueue.withoutFloor(loop, CHANGE_PAGES, searches.pool());
         this.readsAtOnce = (int) Math.max(1, 2 * searches.mostForOne() / Limits.REQUEST_BYTES);
         this.logReads = MemoryQueue.withoutFloor(loop, (long) readsAtOnce * Limits.REQUEST_BYTES, searches.pool());
     }
@@ -44,8 +50,13 @@ final class JobMemory {
 
         /** Runs a step that fetches and writes at most so many bytes of documents. It fails transiently if the heap has no room. */
         <T> CompletableFuture<T> copying(long bytes, Supplier<CompletableFuture<T>> step) {
+            return takeToCopy(bytes).thenCompose(room -> room.during(step));
+        }
+
+        /** The room for such a step. */
+        CompletableFuture<MemoryQueue.Grant> takeToCopy(long bytes) {
             MemoryQueue.Grant shared = documents.tryTake(COPIES * bytes);
-            return shared == null ? ownStep.inTurn(COPIES * bytes, step) : shared.during(step);
+            return shared == null ? ownStep.take(COPIES * bytes) : CompletableFuture.completedFuture(shared);
         }
 
         /** The same for a step that keeps so many bytes of ids. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,12 @@ final class JobPlanner {
                             .thenCompose(stops -> store(indexes, target, change -> {
                                 ClusterState before = change.before();
                                 String source = create(change, index, atMicros, target);
-                                requireKept(before, index, stops, atMicros);
+                                requireKept(before, stops, atMicros);
+                                if (Arrays.stream(stops).allMatch(stop -> stop == 0)) {
+                                    throw Failure.invalid(
+                                            "[" + index
+                                                    + "] had no documents at that time, which is before the cluster's first write");
+                                }
                                 return new Job.Order(
                                         source, Names.presentScope(before, target), null, atMicros, stops, tails);
                             })));
@@ -81,7 +87,7 @@ final class JobPlanner {
     }
 
     /** @param nowMicros the time before the tails were asked for */
-    private CompletableFuture<long[]> findStops(String index, long[] tails, long atMicros, long nowMicros) {
+    CompletableFuture<long[]> findStops(String index, long[] tails, long atMicros, long nowMicros) {
         FutureWrites future = new FutureWrites(around, tails);
         long aheadMicros = around.metadata().nowMicros() + TOLERATED_SKEW_MICROS;
         return future.latestBefore(tails).thenCompose(written -> {
@@ -147,14 +153,10 @@ final class JobPlanner {
         return scope;
     }
 
-    private void requireKept(ClusterState state, String index, long[] stops, long atMicros) {
+    void requireKept(ClusterState state, long[] stops, long atMicros) {
         Origins origins = Origins.withSnapshots(state, around.metadata().nowMicros());
         if (state.shardNumbers().stream().anyMatch(shard -> origins.mayHavePassed(shard, stops[shard], atMicros))) {
             throw outsideRetention(state, "cleanup has passed it");
-        }
-        if (Arrays.stream(stops).allMatch(stop -> stop == 0)) {
-            throw Failure.invalid(
-                    "[" + index + "] had no documents at that time, which is before the cluster's first write");
         }
         try {
             var _ = origins.of(state.shardNumbers(), stops);
@@ -163,7 +165,7 @@ final class JobPlanner {
         }
     }
 
-    private static Failure outsideRetention(ClusterState state, String why) {
+    static Failure outsideRetention(ClusterState state, String why) {
         return Failure.invalid("that time is outside the retention of "
                 + Periods.spell(state.settings().retentionMillis()) + ": " + why
                 + (Bases.areKept(state)
@@ -214,10 +216,7 @@ final class JobPlanner {
     }
 
     private static String sourceOf(ClusterState state, String alias, String target) {
-        String source = Job.onlyScopeOf(state, alias);
-        if (source == null) {
-            throw Failure.invalid("[" + alias + "] is not an alias of one index that takes its writes");
-        }
+        String source = indexOf(state, alias);
         if (!Names.isIndex(state, target)) {
             throw Names.isAlias(state, target)
                     ? Failure.invalid("[" + target + "] is an alias, and a reindex needs an index to fill")
@@ -226,38 +225,59 @@ final class JobPlanner {
         if (Names.nameOf(source).equals(target)) {
             throw Failure.invalid("[" + alias + "] stands for [" + target + "] already");
         }
+        requireNoJobOn(state, source);
+        return source;
+    }
+
+    /** Its scope. */
+    static String indexOf(ClusterState state, String alias) {
+        String source = Job.onlyScopeOf(state, alias);
+        if (source == null) {
+            throw Failure.invalid("[" + alias + "] is not an alias of one index that takes its writes");
+        }
+        return source;
+    }
+
+    static void requireNoJobOn(ClusterState state, String source) {
         for (Job other : Job.all(state).values()) {
-            if (!other.hasEnded()
+            if (running(state, other.name()) != null
                     && ((other.order().alias() != null && other.order().source().equals(source))
                             || other.order().target().equals(source))) {
                 throw Failure.conflict("the job that fills [" + other.name() + "] has to end first");
             }
         }
-        return source;
     }
 
     private CompletableFuture<?> requireEmpty(String target) {
-        return around.refresh(target)
-                .thenCompose(fresh ->
-                        searching.count(target, new SearchParameters(Map.of(), Principal.CLUSTER.name()), new byte[0]))
-                .thenAccept(reply -> {
-                    if (Json.read(reply.json()).path("count").asLong(1) > 0) {
-                        throw Failure.invalid("[" + target + "] has documents; a reindex needs an empty index");
-                    }
-                });
+        return count(target).thenAccept(documents -> {
+            if (documents > 0) {
+                throw Failure.invalid("[" + target + "] has documents; a reindex needs an empty index");
+            }
+        });
     }
 
-    private static @Nullable Job running(ClusterState state, String target) {
+    CompletableFuture<Long> count(String index) {
+        return around.refresh(index)
+                .thenCompose(fresh ->
+                        searching.count(index, new SearchParameters(Map.of(), Principal.CLUSTER.name()), new byte[0]))
+                .thenApply(reply -> Json.read(reply.json()).required("count").asLong());
+    }
+
+    static @Nullable Job running(ClusterState state, String target) {
         Job job = Job.of(state, target);
         return job == null || job.hasEnded() || job.obstacle(state) != null ? null : job;
     }
 
     private CompletableFuture<Job> store(IndexClient indexes, String target, Function<NameChange, Job.Order> plan) {
-        return indexes.change(change -> add(change, plan.apply(change)), positions -> Done.now())
+        return commit(indexes, target, change -> add(change, plan.apply(change), null));
+    }
+
+    CompletableFuture<Job> commit(IndexClient indexes, String target, Consumer<NameChange> plan) {
+        return indexes.change(plan, positions -> Done.now())
                 .thenApply(stored -> requireNonNull(Job.of(around.state(), target)));
     }
 
-    private void add(NameChange change, Job.Order order) {
+    void add(NameChange change, Job.Order order, Job.@Nullable Reload reload) {
         ClusterState state = change.before();
         Map<String, Long> expected = new TreeMap<>();
         Map<String, byte[]> writes = new TreeMap<>();
@@ -269,7 +289,13 @@ final class JobPlanner {
                 origin.base().pin(state, expected, writes);
             }
         }
-        Job job = new Job(order, Job.Runner.NONE, new Job.Progress(List.of(), needed, 0, 0, ""), Job.Stage.COPYING, "");
+        Job job = new Job(
+                order,
+                Job.Runner.NONE,
+                new Job.Progress(List.of(), needed, 0, 0, ""),
+                reload == null ? Job.Stage.COPYING : Job.Stage.LOADING,
+                "",
+                reload);
         List<Job> others = Job.all(state).values().stream()
                 .filter(other -> !other.name().equals(job.name()))
                 .sorted(Comparator.comparingLong(other -> -state.versionOf(other.key())))
@@ -278,7 +304,7 @@ final class JobPlanner {
             throw Failure.conflict("another job is filling [" + job.name() + "]");
         }
         if (others.stream().filter(other -> !other.hasEnded()).count() >= MOST_RUNNING) {
-            throw Failure.conflict(MOST_RUNNING + " restores and reindexes are running, which is the limit");
+            throw Failure.conflict(MOST_RUNNING + " restores, reindexes and reloads are running, which is the limit");
         }
         List<String> forgotten = others.stream()
                 .filter(Job::hasEnded)
@@ -289,7 +315,7 @@ final class JobPlanner {
         change.include(job.replacing(state));
     }
 
-    private static String spell(long micros) {
+    static String spell(long micros) {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
     }
 }

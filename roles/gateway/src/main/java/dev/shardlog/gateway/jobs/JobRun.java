@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -18,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *                └─ reindex ─▶ follow, until near the tails ─▶ hold the alias, follow to the end, refresh ─▶ swap and done
  * </pre>
  *
- * Only a failure that is {@code INVALID} fails the job. Any other ends this run, and the next one claims it anew.
+ * A reload is a reindex whose copy has been made by a client. Only a failure that is {@code INVALID} fails the job. Any other ends this run, and the next one claims it anew.
  */
 final class JobRun {
     private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
@@ -58,6 +60,7 @@ final class JobRun {
     long documents;
     long replayed;
     String note = "";
+    Job.@Nullable Reload reload;
 
     private final Job found;
     private final Job.Runner self;
@@ -77,6 +80,7 @@ final class JobRun {
         this.needed = found.progress().needed().clone();
         this.documents = found.progress().documents();
         this.replayed = found.progress().replayed();
+        this.reload = found.reload();
         this.writer = new TargetWriter(this);
     }
 
@@ -107,6 +111,9 @@ final class JobRun {
                                 throw Failure.conflict("the job has a runner");
                             }
                             String obstacle = found.obstacle(state);
+                            if (obstacle == null && found.stage() == Job.Stage.LOADING) {
+                                obstacle = "nobody has finished loading its file";
+                            }
                             change.fence(name);
                             change.include(
                                     (obstacle == null ? found.runBy(self) : found.failed(obstacle)).replacing(state));
@@ -126,7 +133,9 @@ final class JobRun {
     }
 
     private CompletableFuture<Done> followAndSwap() {
-        Follower follower = new Follower(this, writer);
+        Follower follower = reload == null
+                ? new DocumentFollower(this, writer)
+                : new WriteFollower(this, writer, requireNonNull(order.alias()), reload);
         return around.repeat(() -> {
             long startNs = around.loop().nowNs();
             return persist(around::tails).thenCompose(follower::reach).thenCompose(changed -> {
@@ -220,7 +229,7 @@ final class JobRun {
             ClusterState state = around.state();
             Job.Stage stage =
                     copied.size() == needed.length && order.alias() != null ? Job.Stage.FOLLOWING : Job.Stage.COPYING;
-            store(owned(state).at(stage, progress()), state);
+            store(owned(state).at(stage, progress()).with(reload), state);
             note = "";
         }
         return !stopped;

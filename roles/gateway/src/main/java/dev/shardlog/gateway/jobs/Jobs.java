@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** A gateway's part in restores and reindexes: it takes their orders, and runs those that have no live runner. It lives on the loop. */
+/** A gateway's part in restores, reindexes and reloads: it takes their orders, and runs those that have no live runner. It lives on the loop. */
 public final class Jobs {
     private static final Duration PATROL = Duration.ofSeconds(1);
 
@@ -37,10 +37,14 @@ public final class Jobs {
     /** So that one node at a time has the writers hold a name. */
     private static final Duration TURN = Duration.ofSeconds(2);
 
+    /** A reload keeps the log from being cleaned up, also once its client has gone for good. */
+    private static final Duration LONGEST_LOAD = Duration.ofHours(24);
+
     private record Unchanged(long version, long sinceAwakeNs) {}
 
     private final JobContext around;
     private final JobPlanner planner;
+    private final ReloadPlanner reloads;
     private final Map<String, JobRun> runs = new HashMap<>();
     private final Map<String, Unchanged> seen = new HashMap<>();
 
@@ -53,10 +57,12 @@ public final class Jobs {
                 access.metadata,
                 cluster,
                 search.documents(),
+                search.changes(),
                 indexes,
                 offload,
                 new JobMemory(access.loop, search.documents().memory()));
         this.planner = new JobPlanner(around, search.searching());
+        this.reloads = new ReloadPlanner(around, planner);
         access.loop.every(PATROL, this::patrol);
     }
 
@@ -64,6 +70,8 @@ public final class Jobs {
         routes.add(Permission.MONITOR, "GET /_log/jobs", call -> list());
         routes.addWithBody(
                 Permission.OPERATE, "PUT /_log/jobs/{index}", operators.order(OrderSubjects::indexes, this::start));
+        routes.add(
+                Permission.OPERATE, "DELETE /_log/jobs/{index}", operators.order(OrderSubjects::indexes, this::cancel));
     }
 
     private CompletableFuture<HttpServer.Reply> list() {
@@ -74,29 +82,48 @@ public final class Jobs {
     }
 
     private CompletableFuture<HttpServer.Reply> start(ApiCall call) {
-        JsonBody body = JsonBody.parse(call.body(), "restore", "at", "reindex");
+        JsonBody body = JsonBody.parse(call.body(), "restore", "at", "reindex", "reload", "since", "loader", "loaded");
         String target = call.variable("index");
-        IndexClient indexes = around.indexes().by(call.caller(), call.asOrder()::commit);
-        if (body.has("reindex")) {
-            body.allowOnly("reindex");
-        }
-        return (body.has("reindex")
-                        ? planner.reindex(indexes, body.text("reindex"), target)
-                        : planner.restore(indexes, body.text("restore"), micros(body.text("at")), target))
-                .thenApply(job -> {
-                    if (job.runner().equals(Job.Runner.NONE)) {
-                        run(job);
-                    }
-                    return Replies.ok(job.view());
-                });
+        return plan(body, indexesFor(call), target).thenApply(job -> {
+            if (job.runner().equals(Job.Runner.NONE) && job.stage() != Job.Stage.LOADING) {
+                run(job);
+            }
+            return Replies.ok(job.view());
+        });
     }
 
-    private static long micros(String time) {
+    private CompletableFuture<HttpServer.Reply> cancel(ApiCall call) {
+        return reloads.cancel(indexesFor(call), call.variable("index")).thenApply(job -> Replies.ok(job.view()));
+    }
+
+    private IndexClient indexesFor(ApiCall call) {
+        return around.indexes().by(call.caller(), call.asOrder()::commit);
+    }
+
+    private CompletableFuture<Job> plan(JsonBody body, IndexClient indexes, String target) {
+        if (body.has("reindex")) {
+            body.allowOnly("reindex");
+            return planner.reindex(indexes, body.text("reindex"), target);
+        }
+        if (body.has("reload")) {
+            body.allowOnly("reload", "since", "loader", "loaded");
+            ReloadPlanner.Asked asked =
+                    new ReloadPlanner.Asked(body.text("reload"), micros(body, "since"), target, body.text("loader"));
+            return body.has("loaded") && body.flag("loaded")
+                    ? reloads.finishLoad(indexes, asked)
+                    : reloads.begin(indexes, asked);
+        }
+        body.allowOnly("restore", "at");
+        return planner.restore(indexes, body.text("restore"), micros(body, "at"), target);
+    }
+
+    private static long micros(JsonBody body, String field) {
+        String time = body.text(field);
         try {
             Instant at = OffsetDateTime.parse(time).toInstant();
             return Math.addExact(Math.multiplyExact(at.getEpochSecond(), 1_000_000L), at.getNano() / 1000);
         } catch (DateTimeException | ArithmeticException malformed) {
-            throw Failure.invalid("'at' must be a time such as 2027-01-08T13:00:00Z, not " + time);
+            throw Failure.invalid("'" + field + "' must be a time such as 2027-01-08T13:00:00Z, not " + time);
         }
     }
 
@@ -117,6 +144,9 @@ public final class Jobs {
 
     /** Taking over too early only costs the progress that was not stored. */
     private Duration waitFor(Job job, ClusterState state) {
+        if (job.stage() == Job.Stage.LOADING && job.obstacle(state) == null) {
+            return LONGEST_LOAD;
+        }
         Member runner = state.members().get(job.runner().node());
         if (job.runner().node().equals(around.node())) {
             return Duration.ZERO;

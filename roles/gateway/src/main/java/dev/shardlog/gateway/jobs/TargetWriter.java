@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.jobs;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.documents.mapping.AliasHistory;
@@ -36,14 +38,23 @@ final class TargetWriter {
         this.producers = new ProducerPool(around.loop(), around.metadata()::nowMicros);
     }
 
+    record Sent(List<Ack> acks, List<Outcome> outcomes) {}
+
+    /** For writes that must not be repeated. An outcome may be unknown. */
+    CompletableFuture<Sent> writeOnce(List<Write> writes) {
+        return writes.isEmpty()
+                ? completedFuture(new Sent(List.of(), List.of()))
+                : log(writes)
+                        .thenCompose(acks ->
+                                new BatchOutcomes(run, acks).collect().thenApply(outcomes -> new Sent(acks, outcomes)));
+    }
+
     /** Fails as invalid if the target rejects one. */
     CompletableFuture<Done> write(List<Write> writes) {
         // No replica may know any more what a write did. Doing it again is harmless.
         return writes.isEmpty()
                 ? Done.now()
-                : run.persist(() -> log(writes)
-                        .thenCompose(acks -> new BatchOutcomes(run, acks).collect())
-                        .thenApply(outcomes -> requireApplied(writes, outcomes)));
+                : run.persist(() -> writeOnce(writes).thenApply(sent -> requireApplied(writes, sent.outcomes())));
     }
 
     /** It fails only once the run has to end, so no write is in doubt when a later one to its document is sent. */

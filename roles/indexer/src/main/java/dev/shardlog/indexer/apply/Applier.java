@@ -427,7 +427,7 @@ public final class Applier {
     public ChangeMessages.Page changes(String indexer, ChangeMessages.Read asked) throws IOException {
         requireWhole();
         RecentChanges recent = changes;
-        return recent == null ? new ChangeMessages.Page(indexer, List.of(), asked.from()) : recent.page(indexer, asked);
+        return recent == null ? ChangeMessages.Page.none(indexer, asked) : recent.page(indexer, asked);
     }
 
     /** @param heapBytes about how much it may keep alive */

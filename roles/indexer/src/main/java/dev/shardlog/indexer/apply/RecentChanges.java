@@ -2,6 +2,7 @@ package dev.shardlog.indexer.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
@@ -11,6 +12,7 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.ChangeMessages.Change;
+import dev.shardlog.query.messages.ChangeMessages.Declined;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +34,12 @@ public final class RecentChanges {
 
     private static final int CHANGE_BYTES = 200;
 
+    /** What is kept of a position: one of the two. */
+    private record Entry(@Nullable Change change, @Nullable Declined declined) {}
+
     /** It has every change of a shard from {@code since} up to {@code next}. */
     private static final class Span {
-        final NavigableMap<Long, Change> changes = new TreeMap<>();
+        final NavigableMap<Long, Entry> changes = new TreeMap<>();
         long since;
         long next;
     }
@@ -65,7 +71,11 @@ public final class RecentChanges {
         long oldVersion = old == null ? -1 : old.version();
         Outcome outcome = effects.apply(record);
         if (outcome != null) {
-            keep(shard, record.position(), scope == null ? null : changeBy(record, outcome, notes, scope, oldVersion));
+            Change change = scope == null ? null : changeBy(record, outcome, notes, scope, oldVersion);
+            Declined declined = outcome.declines(write.op()) && !Conditions.asksNothing(write)
+                    ? new Declined(record.position(), outcome.kind())
+                    : null;
+            keep(shard, record.position(), change == null && declined == null ? null : new Entry(change, declined));
         }
         return outcome;
     }
@@ -93,7 +103,7 @@ public final class RecentChanges {
         return oldVersion < 0 ? null : new Change(record.position(), write.index(), write.id(), version, null);
     }
 
-    private void keep(int shard, long position, @Nullable Change change) {
+    private void keep(int shard, long position, @Nullable Entry change) {
         Span span = shards.computeIfAbsent(shard, first -> new Span());
         span.since = span.next == position ? span.since : position;
         span.next = position + 1;
@@ -106,14 +116,18 @@ public final class RecentChanges {
         }
         while (held > mostBytes) {
             Span oldest = order.removeFirst();
-            Change dropped = oldest.changes.pollFirstEntry().getValue();
-            oldest.since = Math.max(oldest.since, dropped.position() + 1);
-            held -= bytesOf(dropped);
+            Map.Entry<Long, Entry> dropped = oldest.changes.pollFirstEntry();
+            oldest.since = Math.max(oldest.since, dropped.getKey() + 1);
+            held -= bytesOf(dropped.getValue());
         }
         bytes = held;
     }
 
-    private static long bytesOf(Change change) {
+    private static long bytesOf(Entry entry) {
+        Change change = entry.change();
+        if (change == null) {
+            return CHANGE_BYTES;
+        }
         String id = change.id();
         byte[] doc = change.doc();
         return (long) CHANGE_BYTES
@@ -129,20 +143,23 @@ public final class RecentChanges {
 
     /** An empty page that goes on at {@code from}, unless it {@link #has} that position. */
     public ChangeMessages.Page page(String indexer, ChangeMessages.Read asked) {
-        List<Change> changes = new ArrayList<>();
         if (!has(asked.shard(), asked.from())) {
-            return new ChangeMessages.Page(indexer, changes, asked.from());
+            return ChangeMessages.Page.none(indexer, asked);
         }
+        List<Change> changes = new ArrayList<>();
+        List<Declined> declined = new ArrayList<>();
         Span span = requireNonNull(shards.get(asked.shard()));
         long pageBytes = 0;
-        for (Change change : span.changes.subMap(asked.from(), asked.until()).values()) {
+        for (Map.Entry<Long, Entry> each :
+                span.changes.subMap(asked.from(), asked.until()).entrySet()) {
             if (pageBytes >= PAGE_BYTES) {
-                return new ChangeMessages.Page(indexer, changes, change.position());
+                return new ChangeMessages.Page(indexer, changes, declined, each.getKey());
             }
-            changes.add(change);
-            pageBytes += bytesOf(change);
+            Optional.ofNullable(each.getValue().change()).ifPresent(changes::add);
+            Optional.ofNullable(each.getValue().declined()).ifPresent(declined::add);
+            pageBytes += bytesOf(each.getValue());
         }
-        return new ChangeMessages.Page(indexer, changes, Math.min(span.next, asked.until()));
+        return new ChangeMessages.Page(indexer, changes, declined, Math.min(span.next, asked.until()));
     }
 
     /** The size of all the changes that it has had. */

@@ -121,7 +121,7 @@ final class ChangeReplay {
     }
 
     private ChangeMessages.Page passed(ChangeMessages.Read asked) {
-        return new ChangeMessages.Page(around.name(), List.of(), asked.from());
+        return ChangeMessages.Page.none(around.name(), asked);
     }
 
     private void advance(

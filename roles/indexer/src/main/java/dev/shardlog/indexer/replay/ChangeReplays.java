@@ -68,8 +68,8 @@ public final class ChangeReplays {
         replay.usedNs = loop.nowNs();
         CompletableFuture<ChangeMessages.Page> page = replay.read(asked);
         CompletableFuture<ChangeMessages.Page> answer = new CompletableFuture<>();
-        Loop.Timer timer = loop.schedule(
-                LONGEST_POLL, () -> answer.complete(new ChangeMessages.Page(around.name(), List.of(), asked.from())));
+        Loop.Timer timer =
+                loop.schedule(LONGEST_POLL, () -> answer.complete(ChangeMessages.Page.none(around.name(), asked)));
         loop.after(page, timer::cancel);
         loop.when(
                 page,

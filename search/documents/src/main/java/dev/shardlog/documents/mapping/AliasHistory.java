@@ -28,6 +28,8 @@ public final class AliasHistory {
     /** The share of a command that the pasts of its names may take. */
     private static final int BYTES_IN_COMMAND = MetadataProtocol.MAX_PATCH_BYTES / 2;
 
+    public static final long UNDATED = 0;
+
     static final String VERSION = "aliases-version";
     private static final String FORMER = "former/";
 
@@ -38,8 +40,9 @@ public final class AliasHistory {
      * @param generation that of the index's name
      * @param free whether the index was only a name that nothing had been written to
      * @param copied whether the name has left it by a reindex
+     * @param atMicros when it did; {@link #UNDATED} before 0.7.0
      */
-    record Target(@Nullable String index, int generation, long until, boolean free, boolean copied) {}
+    record Target(@Nullable String index, int generation, long until, boolean free, boolean copied, long atMicros) {}
 
     /** @param targets newest first */
     record Past(List<Target> targets, boolean complete) {}
@@ -105,6 +108,14 @@ public final class AliasHistory {
         return past.isEmpty() ? 0 : past.getFirst().until();
     }
 
+    /** When a name last left an index that it may have written to: {@link #UNDATED} if that is not known, and the least long if never. */
+    public static long movedAtMicros(ClusterState state, String name) {
+        List<Target> past = pastOf(state, name).targets();
+        return past.isEmpty() || (past.getFirst().free() && !wasUsedBeforeItsPast(state, name) && past.size() == 1)
+                ? Long.MIN_VALUE
+                : past.getFirst().atMicros();
+    }
+
     /**
      * Whether a name has stood for more than one index, or for one and for none, up to a version of the aliases.
      *
@@ -159,11 +170,17 @@ public final class AliasHistory {
             @Nullable String index,
             boolean free,
             boolean copied,
+            long atMicros,
             int sharers,
             Map<String, byte[]> writes) {
         Past past = pastOf(state, name);
         Target left = new Target(
-                index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free, copied);
+                index,
+                index == null ? 0 : Names.of(state, index).generation(),
+                nextVersion(state),
+                free,
+                copied,
+                atMicros);
         List<Target> all =
                 Stream.concat(Stream.of(left), past.targets().stream()).toList();
         int kept = Math.min(all.size(), SWAPS_KEPT);

@@ -280,7 +280,7 @@ public final class NameChange {
         });
     }
 
-    /** @param dropper numbers the drops that the command calls for, whichever node sends them */
+    /** @param dropper numbers the drops that the command calls for, whichever node sends them. Its time dates the change */
     public Command.Put command(ProducerId dropper) {
         Set<String> changed = new TreeSet<>(deleted);
         changed.addAll(aliases.keySet());
@@ -301,7 +301,15 @@ public final class NameChange {
             }
             String former = Names.writeIndex(name, before.targets());
             if (!Objects.equals(former, Names.writeIndex(name, targets))) {
-                AliasHistory.moved(state, name, former, isFree(name), copied.contains(name), changed.size(), writes);
+                AliasHistory.moved(
+                        state,
+                        name,
+                        former,
+                        isFree(name),
+                        copied.contains(name),
+                        dropper.issuedMicros(),
+                        changed.size(),
+                        writes);
             } else if (ends) {
                 AliasHistory.advance(state, writes);
             }

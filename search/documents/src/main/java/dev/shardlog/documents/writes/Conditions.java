@@ -109,6 +109,33 @@ public record Conditions(
                 : new Conditions(own.check, own.number, OTHER_ANALYSIS, own.flags, null, own.scope).on(write);
     }
 
+    /** Whether a logged write has sound conditions, which let it reach this generation of its index. */
+    public static boolean canApplyIn(LogRecord record, String scope) {
+        try {
+            var _ = of(record);
+            return !isForAnotherThan(record.write(), scope);
+        } catch (Failure unsound) {
+            return false;
+        }
+    }
+
+    /** A logged write as it is once its conditions are known to have held. It keeps an external version, and names no index. */
+    public static Write granted(LogRecord record) {
+        Write write = record.write();
+        Write bare = Write.of(write.op(), write.index(), write.id(), write.doc());
+        Conditions own = of(record);
+        if (own == null) {
+            return bare;
+        }
+        if (own.isCarried()) {
+            return new Conditions(own.check, own.number, own.term, 0).on(bare);
+        }
+        return own.isExternal()
+                ? copying(bare, own.number, false)
+                : new Conditions(Check.NONE, 0, 0, own.flags & (OR_CREATE | SKIP_NOOP | WITH_UPSERT), own.upsert, null)
+                        .on(bare);
+    }
+
     /** Whether an index like this one has held the write's document. */
     boolean wasHeld() {
         return isCarried() && term != OTHER_ANALYSIS;

@@ -2,6 +2,7 @@ package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.protocol.Op;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,11 @@ public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
 
     public boolean isRefusal() {
         return kind == Kind.CONFLICT || kind == Kind.REJECTED || kind == Kind.NO_INDEX;
+    }
+
+    /** Whether a write with conditions was answered with an error. A delete that found nothing was not. */
+    public boolean declines(Op op) {
+        return isRefusal() || (kind == Kind.NOT_FOUND && op != Op.DELETE);
     }
 
     public String reason() {

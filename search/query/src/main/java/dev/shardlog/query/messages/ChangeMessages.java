@@ -1,5 +1,6 @@
 package dev.shardlog.query.messages;
 
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -23,6 +24,13 @@ public final class ChangeMessages {
     public record Change(
             long position, String index, @Nullable String id, long version, byte @Nullable [] doc) {}
 
+    /** A write with conditions that its index {@linkplain Outcome#declines declined}. */
+    public record Declined(long position, Outcome.Kind kind) {}
+
     /** @param next {@code from} if this indexer cannot tell without a replay, or that has yet to get there */
-    public record Page(String indexer, List<Change> changes, long next) {}
+    public record Page(String indexer, List<Change> changes, List<Declined> declined, long next) {
+        public static Page none(String indexer, Read asked) {
+            return new Page(indexer, List.of(), List.of(), asked.from());
+        }
+    }
 }

@@ -61,6 +61,19 @@ public final class ChangeClient {
      */
     public CompletableFuture<JsonReply> read(
             Principal caller, int shard, long from, long until, MemoryQueue turns, MemoryQueue replayTurns) {
+        return page(shard, from, until, turns, replayTurns)
+                .thenCompose(page -> new LogAccess(access)
+                        .require(
+                                caller,
+                                page.changes().stream()
+                                        .map(ChangeMessages.Change::index)
+                                        .toList())
+                        .thenApply(open -> render(page.changes(), page.next())));
+    }
+
+    /** The same for the cluster's own use, also while the feed is off. */
+    public CompletableFuture<ChangeMessages.Page> page(
+            int shard, long from, long until, MemoryQueue turns, MemoryQueue replayTurns) {
         ClusterState state = access.metadata.state();
         Chain chain = state.shard(shard).chain();
         long end = chain.gaps().stream()
@@ -76,14 +89,7 @@ public final class ChangeClient {
                 .thenCompose(page -> page.next() > from
                         ? completedFuture(page)
                         : replayTurns.inTurn(
-                                1, () -> replay(page.indexer(), new ChangeMessages.Read(shard, from, end, true))))
-                .thenCompose(page -> new LogAccess(access)
-                        .require(
-                                caller,
-                                page.changes().stream()
-                                        .map(ChangeMessages.Change::index)
-                                        .toList())
-                        .thenApply(open -> render(page.changes(), page.next())));
+                                1, () -> replay(page.indexer(), new ChangeMessages.Read(shard, from, end, true))));
     }
 
     /** It waits for a replay that is under way, but not for room to start one, which lasts as long as others read. */

@@ -88,8 +88,25 @@ public final class LoadCommand extends CliCommand {
     @Option(names = "--from-start", description = "Load every row, also after an interrupted load of this file.")
     private boolean fromStart;
 
+    @Option(
+            names = "--replace",
+            description =
+                    "INDEX is an alias. Fill a new index from the file, replay the writes after --since, and swap the alias.")
+    private boolean replace;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "The instant that the file shows, such as 2027-01-08T01:00:00Z. For --replace.")
+    private @Nullable String since;
+
+    private Runnable beforeSending = () -> {};
+
     @Override
-    protected void run(PrintWriter out) throws IOException {
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
+        if (replace != (since != null)) {
+            throw Failure.invalid("give --replace and --since together");
+        }
         WriteRules.checkIndex(index);
         if (headerLine < 0) {
             throw Failure.invalid("--header-line counts from 1, so it cannot be " + headerLine);
@@ -100,6 +117,23 @@ public final class LoadCommand extends CliCommand {
         if (export != null && !options.equals(ReadOptions.DEFAULT)) {
             throw Failure.invalid(file + " is an export, which is loaded as it is and takes no options for reading");
         }
+        if (since == null || dryRun) {
+            loadWhole(documents, export, out);
+            return;
+        }
+        try (HttpApi api = cluster.connect()) {
+            new Replacement(api, index, file, since, this::warn)
+                    .run(
+                            (target, check) -> {
+                                index = target;
+                                beforeSending = check;
+                                loadWhole(documents, export, out);
+                            },
+                            out);
+        }
+    }
+
+    private void loadWhole(DocumentFile documents, @Nullable ExportFile export, PrintWriter out) throws IOException {
         Loader.Progress done = export != null
                 ? (dryRun ? rehearse(export, out) : load(export, out))
                 : (dryRun ? rehearse(documents, out) : load(documents, out));
@@ -107,7 +141,7 @@ public final class LoadCommand extends CliCommand {
             throw Failure.invalid(String.format(
                     Locale.ROOT, "%,d of %,d rows were rejected", done.rejected(), done.rejected() + done.loaded()));
         }
-        if (done.loaded() == 0 && export == null) {
+        if (done.loaded() == 0 && (export == null || replace)) {
             throw Failure.invalid(file + " holds no documents");
         }
     }
@@ -237,7 +271,8 @@ public final class LoadCommand extends CliCommand {
 
     private ResumedLoad.Result send(
             ShardlogClient client, IndexMapping mapping, Rows rows, long beganNs, PrintWriter out) throws IOException {
-        ResumedLoad.Result result = new ResumedLoad(client, mapping, index, file, new Report(out)).run(rows, fromStart);
+        ResumedLoad.Result result =
+                new ResumedLoad(client, mapping, index, file, new Report(out), beforeSending).run(rows, fromStart);
         long loaded = result.done().loaded();
         double seconds = (System.nanoTime() - beganNs) / 1e9;
         out.printf(

@@ -31,23 +31,36 @@ final class ResumedLoad {
     private final String index;
     private final String name;
     private final Loader.Listener listener;
+    private final Runnable beforeSending;
     private @Nullable DryRun judge;
     private long resumed;
 
-    /** The index must have been read for the last time, since a load into a deleted one of the same name has left nothing. */
-    ResumedLoad(ShardlogClient client, IndexMapping target, String index, Path file, Loader.Listener listener)
+    /**
+     * The index must have been read for the last time, since a load into a deleted one of the same name has left nothing.
+     *
+     * @param beforeSending runs each time that it has taken the name, which ends any other run
+     */
+    ResumedLoad(
+            ShardlogClient client,
+            IndexMapping target,
+            String index,
+            Path file,
+            Loader.Listener listener,
+            Runnable beforeSending)
             throws IOException {
         this.client = client;
         this.target = target;
         this.index = index;
         this.listener = listener;
+        this.beforeSending = beforeSending;
+        this.name = "load-" + digest(file, index + "\n" + target.generation());
+    }
+
+    /** It changes when the file does. */
+    static String digest(Path file, String purpose) throws IOException {
         String identity = String.join(
-                "\n",
-                index,
-                target.generation(),
-                file.toRealPath().toString(),
-                Files.size(file) + " " + Files.getLastModifiedTime(file));
-        this.name = "load-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+                "\n", purpose, file.toRealPath().toString(), Files.size(file) + " " + Files.getLastModifiedTime(file));
+        return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString();
     }
 
     Result run(Rows rows, boolean fromStart) {
@@ -74,6 +87,12 @@ final class ResumedLoad {
     }
 
     private NamedProducer take() {
+        NamedProducer producer = takeName();
+        beforeSending.run();
+        return producer;
+    }
+
+    private NamedProducer takeName() {
         try {
             return await(client.takeProducer(name, TAKING));
         } catch (Failure refused) {

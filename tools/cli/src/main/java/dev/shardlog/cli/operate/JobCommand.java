@@ -1,16 +1,12 @@
 package dev.shardlog.cli.operate;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.JobView;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,35 +70,7 @@ public abstract class JobCommand extends CliCommand {
     final JobView watch(PrintWriter out, Function<HttpApi, CompletableFuture<JobView>> start)
             throws IOException, InterruptedException {
         try (HttpApi api = cluster.connect()) {
-            AtomicReference<JobView> last = new AtomicReference<>(HttpApi.await(start.apply(api)));
-            Watch.follow(out, api::jobs, listing -> remaining(last.updateAndGet(job -> laterViewOf(job, listing))));
-            return requireNonNull(last.get());
+            return JobWatch.untilDone(api, HttpApi.await(start.apply(api)), out);
         }
-    }
-
-    private static JobView laterViewOf(JobView job, JobView.Listing listing) {
-        return listing.jobs().stream()
-                .filter(each -> each.index().equals(job.index()) && each.at().equals(job.at()))
-                .findAny()
-                .orElseThrow(() -> Failure.conflict("the cluster no longer lists the job that fills " + job.index()));
-    }
-
-    private static String remaining(JobView job) {
-        return switch (job.state()) {
-            case JobView.DONE -> "";
-            case JobView.FAILED ->
-                throw Failure.conflict(
-                        job.reason() + "\n" + job.index() + " is incomplete; delete it before you try again."
-                                + (job.alias() == null ? "" : " The job has not changed " + job.alias() + "."));
-            default ->
-                "%s: %d of %d shards and %d documents copied, %d records of the log read%s"
-                        .formatted(
-                                job.state(),
-                                job.shardsCopied(),
-                                job.shards(),
-                                job.documents(),
-                                job.replayed(),
-                                job.reason().isEmpty() ? "" : "; " + job.reason());
-        };
     }
 }

@@ -281,7 +281,7 @@ class ResumedLoadTest {
     private static long load(ShardlogClient client, Path file, Rows rows, Loader.Listener listener) throws IOException {
         IndexMapping target = new IndexMapping(client.http(), "shop", Loader.PATIENCE);
         target.fields();
-        return new ResumedLoad(client, target, "shop", file, listener)
+        return new ResumedLoad(client, target, "shop", file, listener, () -> {})
                 .run(rows, false)
                 .resumed();
     }

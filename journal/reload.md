@@ -1,0 +1,29 @@
+# A reload that keeps live prices
+
+**Problem.** A shop loads its catalog each night from a file that is hours old, and swaps an alias. In a trial on 0.6.0 the swap undid 332 of 449 live prices.
+
+## How it works
+
+1. The client orders a job, which finds each shard's position at the file's instant, holds the log from there, and makes the new index (`ReloadPlanner`).
+2. The client fills that index as any `load` does, and says when it has.
+3. A gateway logs the old index's later writes again for the new one (`WriteFollower`), and swaps as a reindex does.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Options | Why |
+|---|---|---|
+| What is carried over? | Whole documents, as a reindex copies them; **the writes themselves** | A product with a new price would have lost the file's new title |
+| How is an `add` kept from counting twice when its runner dies? | The source's position as an external version; a count for each id; **a count for each pair of shards** | Versions belong to the shop's own feeds. A count for each id has no bound while the metadata is down and no progress is stored. The heir fences the target, reads the log from the stored marks, and skips that many. A sum of hashes fails the job if a stranger has written there |
+| Do a write's conditions hold in the new index? | Ask them again; **ask what the old index decided** | Sequence numbers mean nothing there, and the sender has been told. Replicas remember outcomes for two minutes; older ones come from the replay behind the feed of changes |
+| What says that a write was declined? | Its absence from the feed of changes; **its outcome** | That was the first plan. But an update that changed nothing is absent too, and must still overrule the file |
+| A plain `set` that the old index rejected, having no such product | Leave it out; **repeat it** | It was acknowledged, and the file may have brought the product |
+| Two runs at once | The load's named producer alone; **that, and the last loader's token** | The name is freed when the file is loaded. A second run could then have written the file's rows over the repeated prices |
+| Removing a bad load | `DELETE /INDEX`; **a deletion that the job's stage guards** | Found on reading the first version: a slow run could have deleted the index after another had swapped the alias to it |
+| The alias moved after the file's instant | Follow each index in turn; **refuse** | The later index's log has the earlier reload's rows as ordinary writes. Moves of aliases are now dated |
+
+## What it leaves
+
+- One gateway repeats every write, in rounds of 4 MiB. It cannot follow a large shop's peak.
+- A field that the file and a later write bring with different types makes the new index reject a plain write, on record, and fails the job for one with conditions.
