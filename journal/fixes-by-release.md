@@ -213,3 +213,70 @@ Each id has a file in [the journal](bugs). [Known issues](../docs/known-issues.m
   A node that is starved of CPU can still be late.
 - A writer that was cut off could get a healthy object-log service fenced, and a refused writer sent its whole backlog again.
 - Overloaded brokers were taken for dead, so that their shards fell back to another backend.
+
+## Smaller changes of behaviour
+
+These need no step at an upgrade.
+
+| In | If you | Then |
+|---|---|---|
+| 0.6.0 | Delete or swap an index during a write by query, a `_reindex` into it, or a `load` of it | That work fails, and leaves the successor alone. A `load` through an alias still follows a swap |
+| 0.6.0 | Have a completion over synonyms, grams or word delimiters | An input is found by its first 10,000 ways, as in OpenSearch, where it was 16. One title can take 1 MB of terms |
+| 0.6.0 | Highlight a `prefix` or the last word of a `bool_prefix` in a `search_as_you_type` | It is not marked, as in OpenSearch. Search and highlight a `text` field too |
+| 0.6.0 | Ask for very many phrase suggestions, highlights or `**` in `filter_path`, or send a gzip body of over 16,384 members | The request may pass [a limit](../docs/reference/limits.md). Split it |
+| 0.6.0 | Keep a node's workers busy | A read that waits 2 s for one gets 429. Retry after a pause |
+| 0.6.0 | Have a consumer whose token is revoked or has expired | Health is yellow. Assign the consumer to another token, or drop it |
+| 0.6.0 | Resend a keyed write with another token | It counts once only if both have the same `--indexes`, or none |
+| 0.6.0 | Read aliases with a token that is limited to indexes | It sees only those that it may use |
+| 0.6.0 | Run on a bucket that health calls unfit | No log leaves the brokers for it, so their disks fill. Under a lifecycle rule, no shard falls back to it either. Mend the bucket |
+| 0.6.0 | Run an interrupted `load` again | It first reads the rows that it had sent, so it needs the indexers. Without the right to `read`, it starts over |
+| 0.6.0 | Order a restore on a cluster of many shards | It takes longer, since a node looks at one shard at a time for each 64 MiB of its heap, and 64 at most |
+| 0.6.0 | Send different orders about one thing at the same time | One may get 503. Send it again |
+| 0.6.0 | Swap an alias | Its writes wait until the swap is archived: 1 s more in an outage of the bucket. If the metadata stops before the swap is answered, they wait until it is back |
+| 0.6.0 | Give an index its first alias | Writes to it wait for a moment |
+| 0.6.0 | Read `_shards.total` of a keyed write | It is 1 |
+| 0.6.0 | Send large writes that do not fit a node's memory | They wait their turn, and then get 429, or 503 with a key or by `_append`. Send smaller parts |
+| 0.6.0 | Search `_index_prefix` for a phrase of several words, or a phrase prefix | It is refused, as in OpenSearch |
+| 0.6.0 | Scroll | A node whose memory is overfull ends its oldest scrolls, and a node that dies in the middle of a page ends that scroll |
+| 0.6.0 | Read while the metadata has no majority | That needs most brokers and the bucket too |
+| 0.6.0 | Search with `max_staleness` | It waits up to 2 s for a change of writers, where it got 503 |
+| 0.6.0 | Run nodes that stall often | For a minute afterwards, shards leave a dead backend after up to 1.6 s, where it was 0.6 |
+| 0.6.0 | Start a whole cluster | Writers wait until a service or an indexer has compared the metadata with its archive, or has tried the bucket for 7 s |
+| 0.6.0 | `declare-lost` two brokers | Their shards wait for the bucket's copy, unless `archive=off` |
+| 0.6.0 | `recover` with writes missing that a consumer has yet to read | The shard waits until you use `--accept-loss` |
+| 0.6.0 | Upgrade data that 0.2.0 wrote, without having run 0.5.0 | Documents in doubt are [held until you accept them](../CHANGELOG.md#from-020) |
+| 0.5.0 | Send `_refresh`, or write with `refresh` | The request itself waits for the indexers, also with `wait_for`. If they are 10 s behind it gets 503, or 500 for a write without a key; the write stands |
+| 0.5.0 | Keep sending more searches from Java than can be served | The excess fails as `OVERLOADED`, where it could wait in the client. Retry after a pause, or keep fewer under way |
+| 0.5.0 | Send the first write to a new index while the metadata is away | `_append` gets 503, and a Java producer waits. Retry, or create the index beforehand |
+| 0.5.0 | Swap an alias | While some shard's writer does not answer, it gets [a 503](../docs/reference/documents.md#when-a-deletion-or-a-swap-gets-503), and is no longer stored. Send it again. Writes to the alias and its old index wait while the swap is stored |
+| 0.5.0 | Send a constant `if_primary_term=1` through an alias | It still works. Send the `_primary_term` that you read, which is no longer 1 there, so that a condition from before a swap cannot match after it |
+| 0.5.0 | Send an order with no `Shardlog-As-Of` to a node that has just stalled for 0.1 s | It gets 503 if another about the same thing has landed meanwhile, unless it only adds. Send it again if it is still wanted |
+| 0.5.0 | Run an interrupted `load` again | It goes on where it stopped. `--from-start` loads every row |
+| 0.5.0 | Load a CSV cell such as `4.00638e+12`, or a table saved as lists in one JSON object | The row is rejected, or the file refused. Write the digits out, or save one object for each row |
+| 0.4.0 | Come from 0.2.0, and use conditional writes | Stop writing 90 s before you stop it, so that its indexers have saved their files |
+| 0.4.0 | Search, or poll the log, while the metadata has no majority | A search gets 503 in place of an answer marked `unconfirmed`, and so does a read that finds no records. Retry, and run three or five members |
+| 0.4.0 | Write with `refresh` | If the refresh cannot be stored, the write gets 500, or 503 with a key, which says that it is applied |
+| 0.4.0 | Load a file into an index that exists | Values are read as its types. A row that this would alter, such as `012345` as a number, is rejected |
+| 0.4.0 | Create an index or an alias, or change a mapping | It can get 503 while a shard has no writer, its replicas are over 10 s behind, or very many aliases are being made at once. Retry |
+| 0.4.0 | Delete an index, or swap with `remove_index` | While some shard's writer does not answer, it gets a 503 that says `nothing was deleted`. After any 503 that does not say `the change is stored`, send it again. Writes to the index wait while its deletion is being stored |
+| 0.4.0 | Ask for an index that is missing | The 404 needs every shard's writer. Without one you get 503 |
+| 0.4.0 | Roll back an order that 0.3.0 stored | Only the shards that it has moved go back. If it may have repeated an earlier order, the rollback is refused: use `switch` |
+| 0.4.0 | Swap an alias and delete its old index under a Java producer | Its calls from before the swap go with the old index. Those logged after the deletion are listed as rejections |
+| 0.4.0 | Build on the new Java client | Upgrade the nodes first. `Status`, `PartitionView` and `ConsumerView` have more components |
+| 0.4.0 | Send a Java producer's first write to a name while an alias takes it | The call is refused as `INVALID` if it would follow later ones. Make the alias first |
+| 0.4.0 | Change aliases by an index pattern | It waits for the indexers as making an index does, and can get 503. Retry |
+| 0.4.0 | Write new fields or indexes while the metadata is away | The document request is held, and then gets 503 with nothing logged. Retry |
+| 0.4.0 | Send very many idempotency keys | A writer keeps room for a failover, so it takes [fewer](../docs/reference/documents.md#idempotency-keys) |
+| 0.4.0 | Search an indexer that is cut off from the log for 10 s, or an index whose fields do not fit its heap | If no other replica can answer, the search gets 503 in place of an old answer |
+| 0.4.0 | Start the metadata members first | After a full stop they elect no leader until some broker, indexer or store runs |
+| 0.4.0 | Drain a backend | The target needs room for the history and a quarter more. When that runs short, the drain gives up its unfinished copies and waits |
+| 0.4.0 | Give an indexer a small heap | It holds fewer fields: about 63,000 in 256 MB. Searches of the widest indexes past that get 503 |
+| 0.4.0 | Write to brokers | An append waits for two syncs in a row, not one |
+| 0.4.0 | Ask updates for `_source` | One request returns at most 32 MiB. Updates past that are answered as usual, with `get.error` in place of `get._source`. Patterns that would take seconds to match get 400 |
+| 0.4.0 | Send very large requests, or open very many connections | See the new [limits](../docs/reference/limits.md) on lists of indexes, patterns and aliases, tokens in a body, bulks in progress, `pretty` and connections |
+| 0.4.0 | Run one metadata member | After a restart it waits for every node that was up on another host, until that starts or is declared lost |
+| 0.4.0 | Restore or move a bucket | Follow the [runbook](../docs/operating/runbook.md). The label now changes with each run that stores data |
+| 0.3.0 | Bring your own bucket | Suspend its versioning, or health stays yellow. A policy that limits keys must allow all under the cluster's id |
+| 0.3.0 | Load CSV that is now refused as ambiguous | The message names the option to pass, such as `--quotes trusted` or `--header-line` |
+| 0.3.0 | Have more than two indexers, and two replicas | Two, the old default, becomes `auto`, so each indexer may come to hold and apply more. `set replicas=2` keeps two |
+| 0.3.0 | Send more searches than the indexers can take | The excess gets a 429 at once. Retry after a pause, and give batch jobs a token of their own |
