@@ -3,7 +3,6 @@ package dev.shardlog.writer.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
-import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -170,7 +169,7 @@ class FeedCreditTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1300", "1000, 100", "3333, 100", "5000, 1300"})
+    @CsvSource({"0, 1000", "1000, 100", "3333, 100", "5000, 1000"})
     void aFloodGetsTheCopiesSpeedAndLeavesThemLittleBehind(int usual, long mostBehindMs) {
         feed(usual, 20);
         feed(3 * SPEED, 15);
@@ -185,7 +184,7 @@ class FeedCreditTest {
         second.appliesPerSecond = secondsSpeed;
         feed(VERY_LIGHT, 20);
         for (int flood = 0; flood < 2; flood++) {
-            assertThat(feed(3 * SPEED, 60)).isGreaterThan(secondsSpeed * 95L / 100);
+            assertThat(feed(3 * SPEED, 600)).isGreaterThan(secondsSpeed * 95L / 100);
             feed(VERY_LIGHT, 3);
             assertThat(credit.isLimited()).isFalse();
         }
@@ -214,14 +213,12 @@ class FeedCreditTest {
     }
 
     @Test
-    @KnownBug(id = "hang-1310", failsWith = "writes behind")
     void aFloodOnAnIdlePartitionLeavesTheCopiesUnderASecondBehind() {
         feed(3 * SPEED, 620);
         assertThat(tail - first.applied).as("writes behind").isLessThan(SPEED);
     }
 
     @Test
-    @KnownBug(id = "hang-1310", failsWith = "still limited")
     void aLoadThatFollowsAFinishedFloodMeetsNoLimit() {
         feed(3 * SPEED, 20);
         feed(0, 1);
@@ -309,7 +306,7 @@ class FeedCreditTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 2", "5000, 7"})
+    @CsvSource({"0, 1", "5000, 7"})
     void theLimitEndsSoonAfterTheFlood(int after, int seconds) {
         feed(3 * SPEED, 60);
         feed(after, seconds);
