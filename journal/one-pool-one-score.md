@@ -14,7 +14,7 @@
 | Pool | A worker for each core. It, inverting and merging get a quarter of the weight of the loops and of applying | Overflow workers, lowering an overloaded token, and the rule for starved ones |
 | Score | Reported wait, lateness beyond twice the usual time, and own open requests. Another zone costs 2 ms and half a usual answer | Three thresholds, and shunning for lost races |
 | Cancelling | The winner's gateway takes back the other requests, if they still wait | |
-| Admission | The window closes once every copy in service reports a standing queue. A queue stands once wait times duration passes 0.2 s², so 100 ms may last 2 s | The fixed half second, and the report of being cold |
+| Admission | The window closes once every copy in service reports a standing queue. A queue stands once wait times duration passes 0.6 s², so 200 ms may last 3 s | The fixed half second, and the report of being cold |
 
 Open requests count in full only where something already waits. An earlier prototype always counted them, and half of the latency, and so sent 54% of its messages across zones.
 
@@ -42,6 +42,22 @@ The unsteady rows and the zone's had a quarter of a usual answer as the zone's p
 | Cancelling | p99 from 246 and 231 ms to 176 and 184 |
 
 After a slow second of all copies, a search used to run 1.3 to 1.6 tasks for each partition. It now runs 1.04, but sends 1.2 to 1.9 requests, and a cancellation for most of the extra ones.
+
+## A test that passed by its seed
+
+`unsteadyHostsFailNoSearchWhileOthersHaveRoom` failed after [hang-1311](bugs/hang-1311.md)'s fix. Run with 14 seeds, the code before that fix refused searches in 10 of them. Its hosts are 89% full on average, so a partition is now and then over its capacity for a second or two.
+
+| | Seeds with refusals | Refused | Worst p99, ms |
+|---|---|---|---|
+| Before | 10 | 3.0% | 560 |
+| With fewer vain hedges | 6 | 1.7% | 557 |
+| And a queue stands at 0.4 s², not 0.2 | 5 | 1.3% | 680 |
+| **At 0.6 s²** | 3 | 0.8% | 885 |
+| At 1 s² | 1 | 0.4% | 947 |
+
+With the rule for hedges as it ended, 3 seeds refused 0.7%. A steep overload is found as soon as before, since a wait of half a second counts at once. A mild one now keeps searches waiting for longer before any is refused.
+
+A gateway's own overload was prolonged by any one turn of 20 ms, so a collector or a shared core could keep it going at 60% of its loop. It now takes two in a row (`ReadAdmissionTest.hiccupsDoNotKeepAnOverloadGoing`).
 
 ## The pool's weight
 

@@ -233,6 +233,16 @@ public final class Hedge<P> {
                     (long) (Math.min(loop.nowNs() - startNs, policy.mostRetry().toNanos())
                             * loop.random().nextDouble(0.5, 1));
             loop.schedule(Duration.ofNanos(Math.max(policy.leastRetry().toNanos(), pauseNs)), () -> {
+                P last = order.get(asked - 1);
+                if (!result.isDone()
+                        && !refusals.containsKey(last)
+                        && attempt.isBehind(last)
+                        && attempt.isBusy(refusers.getFirst())) {
+                    // It would only wait in a second queue.
+                    refusers.addLast(refusers.removeFirst());
+                    retryLater();
+                    return;
+                }
                 P peer = refusers.removeFirst();
                 if (!refusers.isEmpty() && !result.isDone()) {
                     retryLater();

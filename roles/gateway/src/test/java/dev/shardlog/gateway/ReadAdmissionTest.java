@@ -28,10 +28,19 @@ class ReadAdmissionTest {
     private final List<Read> sockets = new ArrayList<>();
     private final List<Result> results = new ArrayList<>();
 
+    /** Added to the next read. */
+    private long hiccupNs;
+
     private void send(String token, int perS) {
+        send(token, perS, Long.MAX_VALUE);
+    }
+
+    private void send(String token, int perS, long untilNs) {
         world.after(Duration.ofNanos(1_000_000_000 / perS), () -> {
-            sockets.add(new Read(token, world.nowNs()));
-            send(token, perS);
+            if (world.nowNs() < untilNs) {
+                sockets.add(new Read(token, world.nowNs()));
+                send(token, perS, untilNs);
+            }
         });
     }
 
@@ -57,7 +66,8 @@ class ReadAdmissionTest {
         } catch (Failure refused) {
             served = false;
         }
-        long busyNs = served ? READ_NS : REFUSAL_NS;
+        long busyNs = (served ? READ_NS : REFUSAL_NS) + hiccupNs;
+        hiccupNs = 0;
         node.cpu().occupy(busyNs);
         results.add(new Result(read.token(), served, (world.nowNs() + busyNs - read.sentNs()) / 1e6));
         world.after(Duration.ofNanos(busyNs), () -> take(ready));
@@ -90,6 +100,24 @@ class ReadAdmissionTest {
                 .isLessThan(50);
         assertThat(results.stream().filter(result -> result.token().equals("shop")))
                 .allMatch(Result::served);
+    }
+
+    @Test
+    void hiccupsDoNotKeepAnOverloadGoing() {
+        send("shop", 1200);
+        send("shop", 6000, Duration.ofSeconds(8).toNanos() + world.nowNs());
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(8));
+        assertThat(results.stream().filter(result -> !result.served()).count()).isPositive();
+        for (int hiccup = 0; hiccup < 20; hiccup++) {
+            hiccupNs = 22_000_000;
+            world.runFor(Duration.ofMillis(300));
+            if (hiccup == 5) {
+                results.clear();
+            }
+        }
+
+        assertThat(results.stream().filter(result -> !result.served()).count()).isZero();
     }
 
     @Test

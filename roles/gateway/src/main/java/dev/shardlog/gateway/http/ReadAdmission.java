@@ -19,6 +19,9 @@ public final class ReadAdmission {
     /** So many late ticks in a row are an overload. Fewer may be a pause, and the burst after it. */
     private static final int LATE_TICKS = 4;
 
+    /** So many prolong one. A single late tick is the collector, or a wait for a core. */
+    private static final int LATE_TICKS_IN_OVERLOAD = 2;
+
     private static final Duration OVERLOAD_LASTS = Duration.ofSeconds(1);
 
     /** What a request costs besides its reply, as bytes of one. */
@@ -90,7 +93,7 @@ public final class ReadAdmission {
         long all = costs.values().stream().mapToLong(Long::longValue).sum();
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
         tickedNs = loop.nowNs();
-        if (lateTicks >= (isOverloaded() ? 1 : LATE_TICKS)) {
+        if (lateTicks >= (isOverloaded() ? LATE_TICKS_IN_OVERLOAD : LATE_TICKS)) {
             overloadEndsNs = tickedNs + OVERLOAD_LASTS.toNanos();
         }
         evenCost = all / Math.max(1, costs.size());

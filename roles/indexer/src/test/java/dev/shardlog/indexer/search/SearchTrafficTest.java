@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.indexer.search.SearchTier.Result;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -100,22 +99,14 @@ class SearchTrafficTest {
 
     @ParameterizedTest
     @MethodSource("coldStarts")
-    void hedgesDoNotDoubleTheWorkWhenAllReplicasAreSlow(long seed, double slowness) {
+    void hedgesDoNotDoubleTheWorkOrTheMessagesWhenAllReplicasAreSlow(long seed, double slowness) {
         SearchTier cold = afterASlowFirstSecond(seed, slowness);
         // A search needs a task for each of four partitions.
         assertThat(cold.searchesRun / (4.0 * cold.results.size())).isLessThan(1.2);
-    }
-
-    @Test
-    @KnownBug(id = "hang-1311", failsWith = "messages, of the fewest")
-    void hedgesDoNotDoubleTheMessagesWhenAllReplicasAreSlow() {
-        coldStarts().map(Arguments::get).forEach(start -> {
-            SearchTier cold = afterASlowFirstSecond((long) start[0], (double) start[1]);
-            // A search needs a request and an answer for each of four partitions.
-            assertThat(cold.messages / (8.0 * cold.results.size()))
-                    .as("messages, of the fewest")
-                    .isLessThan(1.7);
-        });
+        // And a request and an answer for each.
+        assertThat(cold.messages / (8.0 * cold.results.size()))
+                .as("messages, of the fewest")
+                .isLessThan(1.7);
     }
 
     @Test

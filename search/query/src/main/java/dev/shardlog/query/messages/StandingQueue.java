@@ -12,7 +12,7 @@ public final class StandingQueue {
     public static final Duration HEALTHY_WAIT = Duration.ofMillis(50);
 
     /** A long backlog is an overload once its mean, times the seconds that it has stood, passes this. */
-    private static final double BEGINS_AT = 4;
+    private static final double BEGINS_AT = 12;
 
     private static final Duration ENDS_AFTER = Duration.ofSeconds(1);
 

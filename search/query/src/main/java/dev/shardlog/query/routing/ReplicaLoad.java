@@ -44,7 +44,7 @@ final class ReplicaLoad {
     void failed(long askedNs, Failure failure) {
         if (Load.isCancelled(failure)) {
             // It would have taken at least as long.
-            answered(askedNs);
+            answered(Math.min(askedNs, loop.nowNs() - (long) latencyNs(loop.nowNs())));
             return;
         }
         unanswered--;
@@ -87,6 +87,15 @@ final class ReplicaLoad {
     /** Whether a recent request is unanswered. Older ones may have been lost, and say little about the next. */
     boolean isBeingTried() {
         return unanswered > 0 && !loop.hasElapsed(lastAskedNs, RECENT);
+    }
+
+    boolean hasAnsweredSince(long sinceNs) {
+        return answeredNs > sinceNs;
+    }
+
+    /** By its last report, however old. */
+    double lastBacklog() {
+        return reported.backlog();
     }
 
     int unanswered() {

@@ -62,6 +62,9 @@ public final class ReplicaSelector {
     /** A replica that answers nothing for this many times the usual time, and the least delay of a hedge, has stopped. */
     private static final double SILENT_TIMES = 4;
 
+    /** A replica must be this much quicker than the wait so far if it had a queue, is silent, or if the one that was asked answers too. */
+    private static final double FAR_QUICKER_TIMES = 8;
+
     /** About how many recent answers the usual time covers. */
     private static final int MEMORY = 128;
 
@@ -277,12 +280,22 @@ public final class ReplicaSelector {
             // If all are slow, hedges would multiply the work just when there is no time for it.
             long nowNs = loop.nowNs();
             ReplicaLoad load = loadOf(name);
-            return isBehind(name) || (load.isBeingTried() && 2 * load.slownessNs(nowNs) > nowNs - startNs);
+            double waitedNs = (double) (nowNs - startNs);
+            boolean isNoBetter = load.lastBacklog() > 0
+                    || (load.isBeingTried()
+                            && load.silenceNs(nowNs)
+                                    > loop.timings().replicaHedge().toNanos())
+                    || (load.hasAnsweredSince(startNs)
+                            && loadOf(order.getFirst()).hasAnsweredSince(startNs));
+            return load.backlog(nowNs) > 1
+                    || (load.isBeingTried() && 2 * load.slownessNs(nowNs) > waitedNs)
+                    || (isNoBetter && load.unanswered() > 0 && FAR_QUICKER_TIMES * load.slownessNs(nowNs) > waitedNs);
         }
 
         @Override
         public boolean isBehind(String name) {
-            return loadOf(name).backlog(loop.nowNs()) > 1;
+            ReplicaLoad load = loadOf(name);
+            return load.lastBacklog() > (load.hasAnsweredSince(startNs) ? 0 : 1);
         }
 
         @Override
