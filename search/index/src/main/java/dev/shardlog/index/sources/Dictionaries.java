@@ -74,7 +74,7 @@ public final class Dictionaries {
         int checked = Math.min(CHECKED_TEXTS, samples.size() / 8);
         List<byte[]> apart = samples.subList(0, checked);
         if (checked > 0 && current.ratioOn(apart) > DRIFT * usualRatio) {
-            current = Dictionary.trainedOn(samples.subList(checked, samples.size()));
+            current = Dictionary.trainedOn(samples.subList(checked, samples.size()), apart);
             trainedMillis = nowMillis;
             usualRatio = current.ratioOn(apart);
         }

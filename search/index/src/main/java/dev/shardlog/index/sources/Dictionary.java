@@ -20,14 +20,17 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
-/** What texts have in common, so that each compresses well by itself. Any thread may use it. */
+/** What texts have in common, so that each compresses well by itself: {@link Tokens}, or a dictionary of zstd's. Any thread may use it. */
 public final class Dictionary {
     /** Compresses without one. */
-    public static final Dictionary NONE = new Dictionary(new byte[0]);
+    public static final Dictionary NONE = new Dictionary(new byte[0], null);
 
     private static final int LEVEL = 3;
     private static final int MOST_BYTES = 64 << 10;
     private static final int SAMPLE_BYTES_PER_BYTE = 16;
+
+    /** Tokens are read four times as quickly, which is worth this many times the bytes. */
+    private static final double WORTH_OF_TOKENS = 1.3;
 
     /** Those that no thread is using. They are no thread's own, since idle workers end, and no collection frees a context's native memory. */
     private static final Deque<ZstdDecompressCtx> WITH = new ConcurrentLinkedDeque<>();
@@ -39,35 +42,49 @@ public final class Dictionary {
 
     private final byte[] bytes;
     private final ByteBuffer key;
+    private final @Nullable Tokens tokens;
     private final @Nullable ZstdDictDecompress forReading;
     private @Nullable ZstdDictCompress forWriting;
 
-    Dictionary(byte[] bytes) {
+    Dictionary(byte[] bytes, @Nullable Tokens tokens) {
+        this.tokens = tokens;
         this.bytes = bytes;
         this.key = ByteBuffer.wrap(bytes);
-        this.forReading = bytes.length == 0 ? null : new ZstdDictDecompress(bytes);
+        this.forReading = bytes.length == 0 || tokens != null ? null : new ZstdDictDecompress(bytes);
     }
 
     /** Most segments carry the same dictionary, and one copy of it stays in the processor's cache. */
-    static Dictionary shared(byte[] bytes) {
+    static Dictionary shared(byte[] bytes) throws IOException {
         synchronized (OPEN) {
             WeakReference<Dictionary> known = OPEN.get(ByteBuffer.wrap(bytes));
             Dictionary dictionary = known == null ? null : known.get();
             if (dictionary == null) {
-                dictionary = new Dictionary(bytes);
+                dictionary = new Dictionary(bytes, Tokens.isTable(bytes) ? Tokens.read(bytes) : null);
                 OPEN.put(dictionary.key, new WeakReference<>(dictionary));
             }
             return dictionary;
         }
     }
 
-    /** {@link #NONE} if the samples teach nothing. */
-    static Dictionary trainedOn(List<byte[]> samples) {
+    /**
+     * {@link #NONE} if the samples teach nothing.
+     *
+     * @param others like them, to choose its kind by
+     */
+    static Dictionary trainedOn(List<byte[]> samples, List<byte[]> others) {
+        Dictionary ofZstd = ofZstd(samples);
+        Tokens chosen = TokenTrainer.trainOn(samples);
+        Dictionary ofTokens = new Dictionary(chosen.table(), chosen);
+        double ratio = ofTokens.ratioOn(others);
+        return ratio <= Compressor.POOR && ratio <= WORTH_OF_TOKENS * ofZstd.ratioOn(others) ? ofTokens : ofZstd;
+    }
+
+    private static Dictionary ofZstd(List<byte[]> samples) {
         int total = samples.stream().mapToInt(sample -> sample.length).sum();
         ZstdDictTrainer trainer = new ZstdDictTrainer(total, Math.min(MOST_BYTES, total / SAMPLE_BYTES_PER_BYTE));
         samples.forEach(trainer::addSample);
         try {
-            return new Dictionary(trainer.trainSamples());
+            return new Dictionary(trainer.trainSamples(), null);
         } catch (ZstdException tooFew) {
             return NONE;
         }
@@ -90,26 +107,26 @@ public final class Dictionary {
     }
 
     /** The caller closes it. */
-    synchronized ZstdCompressCtx newCompressor() {
+    synchronized Compressor newCompressor() {
         ZstdCompressCtx compressor = new ZstdCompressCtx()
                 .setLevel(LEVEL)
                 .setMagicless(true)
                 .setDictID(false)
                 .setContentSize(false);
-        if (bytes.length == 0) {
-            return compressor;
+        if (forReading == null) {
+            return new Compressor(tokens, compressor);
         }
         if (forWriting == null) {
             forWriting = new ZstdDictCompress(bytes, LEVEL);
         }
-        return compressor.loadDict(forWriting);
+        return new Compressor(null, compressor.loadDict(forWriting));
     }
 
     /** The share of their size that these texts keep. */
     double ratioOn(List<byte[]> texts) {
-        try (ZstdCompressCtx compressor = newCompressor()) {
+        try (Compressor compressor = newCompressor()) {
             return texts.stream()
-                            .mapToDouble(text -> compressor.compress(text).length)
+                            .mapToDouble(compressor::pack)
                             .sum()
                     / texts.stream().mapToDouble(text -> text.length).sum();
         }
@@ -120,13 +137,22 @@ public final class Dictionary {
         if (length == 0) {
             return plain;
         }
+        if (tokens != null && packed[from] == Compressor.BY_TOKENS) {
+            tokens.read(packed, from + 1, to, plain);
+        } else {
+            byZstd(packed, tokens == null ? from : from + 1, to, plain);
+        }
+        return plain;
+    }
+
+    private void byZstd(byte[] packed, int from, int to, byte[] plain) throws IOException {
         Deque<ZstdDecompressCtx> idle = forReading == null ? WITHOUT : WITH;
         ZstdDecompressCtx decompressor = requireNonNullElseGet(idle.poll(), Dictionary::newDecompressor);
         try {
             if (forReading != null) {
                 decompressor.loadDict(forReading);
             }
-            if (decompressor.decompressByteArray(plain, 0, length, packed, from, to - from) != length) {
+            if (decompressor.decompressByteArray(plain, 0, plain.length, packed, from, to - from) != plain.length) {
                 throw new IOException("a record is shorter than it says");
             }
         } catch (ZstdException damaged) {
@@ -135,6 +161,5 @@ public final class Dictionary {
         } finally {
             idle.push(decompressor);
         }
-        return plain;
     }
 }

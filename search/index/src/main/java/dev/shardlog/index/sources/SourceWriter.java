@@ -1,7 +1,5 @@
 package dev.shardlog.index.sources;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Invariants;
 import java.io.Closeable;
@@ -13,14 +11,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.ArrayUtil;
 
 /** Writes a {@link SourceFile}. */
 public final class SourceWriter implements Closeable {
     private static final int MOST_DICTIONARIES = 8;
 
     private final IndexOutput out;
-    private final List<ZstdCompressCtx> compressors = new ArrayList<>();
+    private final List<Compressor> compressors = new ArrayList<>();
     private final long[] places;
     private final int[] keys;
     private final long[] marks;
@@ -61,8 +58,10 @@ public final class SourceWriter implements Closeable {
 
     /** Returns how much of {@link #packed} it fills. */
     private int pack(byte[] plain, int dictionary) {
-        packed = ArrayUtil.growNoCopy(packed, (int) Zstd.compressBound(plain.length));
-        return compressors.get(dictionary).compressByteArray(packed, 0, packed.length, plain, 0, plain.length);
+        Compressor compressor = compressors.get(dictionary);
+        int length = compressor.pack(plain);
+        packed = compressor.packed();
+        return length;
     }
 
     /** Rows are read far more often than texts, so one is compressed only if it is much of its document. */
@@ -155,7 +154,7 @@ public final class SourceWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
-        compressors.forEach(ZstdCompressCtx::close);
+        compressors.forEach(Compressor::close);
         out.close();
     }
 }

@@ -1,0 +1,76 @@
+package dev.shardlog.index.sources;
+
+import java.util.List;
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
+
+/** Chooses {@link Tokens} in rounds. Each cuts samples by the last one's, and keeps the commonest of those and of their neighbouring pairs. */
+final class TokenTrainer {
+    private static final int ROUNDS = 10;
+
+    /** The table grows until this round, and the later ones only better it. */
+    private static final int FULL_AT = 7;
+
+    private static final int BYTES_PER_TOKEN = 128;
+    private static final int LEAST_USES = 3;
+
+    private TokenTrainer() {}
+
+    static Tokens trainOn(List<byte[]> samples) {
+        int most = Tokens.CODES - Tokens.SINGLES;
+        Tokens tokens = new Tokens(new long[0]);
+        int next = 0;
+        for (int round = 1; round <= ROUNDS; round++) {
+            int wanted = Math.min(most, most * round / FULL_AT);
+            LongIntHashMap uses = new LongIntHashMap();
+            int[] ofCodes = new int[Tokens.CODES];
+            for (int bytes = 0, taken = 0; bytes < BYTES_PER_TOKEN * wanted && taken < samples.size(); taken++) {
+                byte[] sample = samples.get(next++ % samples.size());
+                count(tokens, sample, ofCodes, uses, round < ROUNDS);
+                bytes += sample.length;
+            }
+            for (int code = Tokens.SINGLES; code < ofCodes.length; code++) {
+                uses.addTo(tokens.token(code), ofCodes[code]);
+            }
+            tokens = commonest(uses, wanted);
+        }
+        return tokens;
+    }
+
+    private static void count(Tokens tokens, byte[] sample, int[] ofCodes, LongIntHashMap ofPairs, boolean joins) {
+        long before = 0;
+        for (int at = 0; at < sample.length; at += Tokens.lengthOf(before)) {
+            int code = tokens.codeAt(sample, at);
+            long token = tokens.token(code);
+            ofCodes[code]++;
+            int first = Tokens.lengthOf(before);
+            int both = first + Tokens.lengthOf(token);
+            if (joins && at > 0 && both <= Tokens.LONGEST) {
+                ofPairs.addTo(Tokens.tokenOf(before | (token << (Byte.SIZE * first)), both), 1);
+            }
+            before = token;
+        }
+    }
+
+    private static Tokens commonest(LongIntHashMap uses, int wanted) {
+        LongArrayList candidates = new LongArrayList();
+        LongArrayList byUses = new LongArrayList();
+        for (LongIntHashMap.LongIntCursor each : uses) {
+            if (each.value >= LEAST_USES) {
+                byUses.add(((long) -each.value << Integer.SIZE) | candidates.size());
+                candidates.add(each.key);
+            }
+        }
+        byUses.sort();
+        boolean[] taken = new boolean[Tokens.SLOTS];
+        LongArrayList chosen = new LongArrayList(wanted);
+        for (int rank = 0; rank < byUses.size() && chosen.size() < wanted; rank++) {
+            long token = candidates.get((int) byUses.get(rank));
+            if (!taken[Tokens.slotOf(token)]) {
+                taken[Tokens.slotOf(token)] = true;
+                chosen.add(token);
+            }
+        }
+        return new Tokens(chosen.toArray());
+    }
+}
