@@ -6,6 +6,6 @@
 
 **Cause.** An indexer [left out buckets](../facet-rows.md) far below the last one shown, and relied on a recount to mend a wrong guess. But a doubt within another aggregation recounts every `terms` of the search with 20,000 candidates. That passed the limit on buckets, so the first answer stood.
 
-**Fix.** Fewer buckets are returned only if no `terms` of the search lies within another aggregation or has one within it. A doubt then recounts just its own facet. Such a recount can still be refused if the facets in doubt have over 65,535 values together, and the answer then has its error bound.
+**Fix.** Fewer buckets are returned only if no `terms` of the search lies within another aggregation or has one within it. A doubt then recounts just its own facet. Such a recount was still refused past 65,535 values, until a flat facet's spare buckets came to count only as bytes. By arithmetic that allows about 400,000.
 
 **Test.** `RecountTest.aFacetOfFewValuesWithinAFilterNeedsNoRecountHoweverUnlikeThePartitionsAre`, which failed before. It holds the cause; the refused recount was checked on real processes only.

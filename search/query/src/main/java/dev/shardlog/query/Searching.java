@@ -221,11 +221,15 @@ public final class Searching {
                 .exceptionally(error -> {
                     // If so many buckets pass a limit, the earlier answer stands, with its error bounds.
                     Failure failure = Failure.of(error);
-                    if (failure.kind() != Failure.Kind.INVALID && failure.kind() != Failure.Kind.TOO_LARGE) {
+                    if (!isPastALimit(failure)) {
                         throw failure;
                     }
                     return worded;
                 });
+    }
+
+    private static boolean isPastALimit(Failure failure) {
+        return failure.kind() == Failure.Kind.INVALID || failure.kind() == Failure.Kind.TOO_LARGE;
     }
 
     private CompletableFuture<JsonReply> expand(Run run, Result result, JsonReply collapsed, long startNs) {
@@ -442,7 +446,7 @@ public final class Searching {
                                     // An indexer may have passed a limit by its spare buckets alone.
                                     List<Aggregation> thin =
                                             SpareBuckets.thinnedToFit(search.aggregations(), indexes.size());
-                                    if (failure.kind() != Failure.Kind.INVALID || thin.equals(search.aggregations())) {
+                                    if (!isPastALimit(failure) || thin.equals(search.aggregations())) {
                                         throw failure;
                                     }
                                     return scatter.search(state, search.withAggregations(thin), caller);

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -42,7 +44,7 @@ class RecountTest {
     private void add(int shard, String brand, int count) {
         for (int added = 0; added < count; ids++) {
             if (Write.shardOf("shop", "" + ids, 4) == shard) {
-                rig.append(Write.upsert("shop", "" + ids, "{\"brand\":\"" + brand + "\"}"));
+                rig.append(Write.upsert("shop", "" + ids, "{\"brand\":[\"" + brand + "\"]}"));
                 added++;
             }
         }
@@ -129,6 +131,32 @@ class RecountTest {
                 .hasToString("{\"doc_count_error_upper_bound\":0,\"sum_other_doc_count\":800,"
                         + "\"buckets\":[{\"key\":\"best\",\"doc_count\":240}]}");
         assertThat(sent).hasSize(4);
+    }
+
+    @Test
+    void facetsWithMoreValuesInDoubtThanAReplyMayHaveAreExact() {
+        for (int shard = 0; shard < 4; shard++) {
+            add(shard, "the best", 1);
+        }
+        for (int first = 0; first < 17_000; first += 100) {
+            add(
+                    0,
+                    IntStream.range(first, first + 100)
+                            .mapToObj(each -> "b" + each)
+                            .collect(Collectors.joining("\",\"")),
+                    1);
+        }
+        rig.refresh("shop");
+        String facets = IntStream.range(0, 4)
+                .mapToObj(name -> "'" + name + "':{'terms':{'field':'brand','size':4}}")
+                .collect(Collectors.joining(","));
+
+        JsonNode answer = rig.search("shop", ("{'size':0,'aggs':{" + facets + "}}").replace('\'', '"'));
+
+        assertThat(answer.get("aggregations")).hasSize(4).allSatisfy(facet -> {
+            assertThat(facet.get("doc_count_error_upper_bound").intValue()).isZero();
+            assertThat(facet.at("/buckets/0")).hasToString("{\"key\":\"the best\",\"doc_count\":4}");
+        });
     }
 
     @Test

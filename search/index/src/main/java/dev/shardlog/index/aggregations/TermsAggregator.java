@@ -80,7 +80,9 @@ final class TermsAggregator {
             }
             kept.sort(orderOf(terms));
         }
-        aggregator.budget.countBuckets(kept.size() + lacking.size());
+        // The spare buckets of a flat facet are never shown, so only their bytes count.
+        boolean spares = children.isEmpty() && aggregator.enclosing == 0 && terms.keepsCommonest();
+        aggregator.budget.countBuckets(spares ? Math.min(kept.size(), terms.size()) : kept.size() + lacking.size());
         long others = counts.sum();
         for (Chosen bucket : kept) {
             others -= bucket.counted().documents();

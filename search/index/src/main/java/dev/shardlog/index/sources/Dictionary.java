@@ -125,9 +125,7 @@ public final class Dictionary {
     /** The share of their size that these texts keep. */
     double ratioOn(List<byte[]> texts) {
         try (Compressor compressor = newCompressor()) {
-            return texts.stream()
-                            .mapToDouble(compressor::pack)
-                            .sum()
+            return texts.stream().mapToDouble(compressor::pack).sum()
                     / texts.stream().mapToDouble(text -> text.length).sum();
         }
     }

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DictionaryTest {
-    private static final String[] SYLLABLES = "an ber co di el for ga ka lo men or pre ste tu ver ü 机 \0 \0\0".split(" ");
+    private static final String[] SYLLABLES =
+            "an ber co di el for ga ka lo men or pre ste tu ver ü 机 \0 \0\0".split(" ");
 
     private final SplittableRandom random = new SplittableRandom(1);
 
