@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -49,6 +50,11 @@ public final class Entry {
     private static final int NAMED_VERSION = VERSION | HAS_REQUEST | HAS_EPOCH;
     private static final int EPOCH_AT = HEADER_BYTES + REQUEST_BYTES;
     private static final int WRITE_HEADER_BYTES = 10;
+
+    private record Name(byte[] bytes, String text) {}
+
+    /** Threads race for it, and any value will do. */
+    private static Name lastIndex = new Name(new byte[0], "");
 
     private final byte[] array;
     private final int at;
@@ -374,19 +380,32 @@ public final class Entry {
 
     /** Decodes only {@code count} of its writes, after the first {@code skip}. */
     public List<Write> writes(int skip, int count) {
-        int from = startOfWrite(skip);
-        ByteBuffer in = ByteBuffer.wrap(array, from, at + size() - from);
         List<Write> writes = new ArrayList<>(count);
-        while (writes.size() < count) {
-            Op op = Op.coded(in.get());
-            byte[] index = new byte[Byte.toUnsignedInt(in.get())];
-            byte[] id = new byte[in.getChar()];
-            byte[] doc = new byte[in.getInt()];
-            byte[] conditions = new byte[in.getChar()];
-            in.get(index).get(id).get(doc).get(conditions);
-            writes.add(new Write(op, new String(index, UTF_8), new String(id, UTF_8), doc, conditions));
+        for (int start = startOfWrite(skip); writes.size() < count; ) {
+            int end = start + Objects.checkIndex(Math.toIntExact(lengthOfWriteAt(start)), at + size() - start + 1);
+            int indexAt = start + WRITE_HEADER_BYTES;
+            int idAt = indexAt + Byte.toUnsignedInt(array[start + 1]);
+            int docAt = idAt + charAt(start + 2);
+            int conditionsAt = end - charAt(start + 8);
+            writes.add(new Write(
+                    Op.coded(array[start]),
+                    indexBetween(indexAt, idAt),
+                    new String(array, idAt, docAt - idAt, UTF_8),
+                    Arrays.copyOfRange(array, docAt, conditionsAt),
+                    Arrays.copyOfRange(array, conditionsAt, end)));
+            start = end;
         }
         return writes;
+    }
+
+    /** Most writes name the same index, and one string for them all is hashed only once. */
+    private String indexBetween(int from, int to) {
+        Name known = lastIndex;
+        if (!Arrays.equals(array, from, to, known.bytes(), 0, known.bytes().length)) {
+            known = new Name(Arrays.copyOfRange(array, from, to), new String(array, from, to - from, UTF_8));
+            lastIndex = known;
+        }
+        return known.text();
     }
 
     private int charAt(int index) {

@@ -100,6 +100,10 @@ public final class Page {
 
     /** What it holds. It has whole blocks, so this may be far more than was asked for. */
     public long bytes() {
-        return batches.stream().mapToLong(batch -> batch.block().size()).sum();
+        long bytes = 0;
+        for (Batch batch : batches) {
+            bytes += batch.block().size();
+        }
+        return bytes;
     }
 }

@@ -170,10 +170,12 @@ public final class Feeds {
     }
 
     public long bytesInHand() {
-        return feeds.stream()
-                .mapToLong(feed -> feed.reads.bytes()
-                        + (feed.inHand == null ? 0 : feed.inHand.slice().bytes()))
-                .sum();
+        long bytes = 0;
+        for (Feed feed : feeds) {
+            bytes += feed.reads.bytes()
+                    + (feed.inHand == null ? 0 : feed.inHand.slice().bytes());
+        }
+        return bytes;
     }
 
     /** Replaces the slices that are used up or unreadable. */

@@ -52,6 +52,11 @@ public final class Replica implements LocalCopy {
     /** Each writer's answer comes alone, and a round costs as much as ten writes. So unless someone waits, they begin this far apart. */
     private static final Duration ROUND_GAP = Duration.ofMillis(4);
 
+    /** While rounds follow each other, the first answer to a poll waits so long for those of the other writers. */
+    private static final Duration GATHERING = Duration.ofMillis(2);
+
+    private static final Duration BUSY_FOR = Duration.ofMillis(20);
+
     /** Hears, once, that the replica is of no more use, and whether its files are too old to open again. */
     public interface Ending {
         void ended(String reason, boolean tooOld);
@@ -83,6 +88,7 @@ public final class Replica implements LocalCopy {
     private final long bufferBytes;
     private Duties duties;
     private long pendingBytes;
+    private long roundNs;
     private long[] applied;
     private long[] searchable;
     private long[] committed;
@@ -108,6 +114,7 @@ public final class Replica implements LocalCopy {
             Ending ending) {
         this.around = around;
         this.loop = around.loop();
+        this.roundNs = loop.nowNs() - BUSY_FOR.toNanos();
         this.partition = partition;
         this.workers = workers;
         this.store = store;
@@ -139,7 +146,7 @@ public final class Replica implements LocalCopy {
                 new UnbrokenLog(loop, around.log(), around.metadata(), partition, applied, applier.openedEpochs()),
                 partition.shards(),
                 bufferBytes / 2,
-                this::applyInTime,
+                this::applyWithOthers,
                 gone -> end(gone.getMessage(), true));
         this.passes = new Passes(loop, around.log(), partition.shards(), applySoon::request);
         this.order = new ApplyOrder(feeds, proposals, passes);
@@ -165,6 +172,11 @@ public final class Replica implements LocalCopy {
         if (!closed && store.hasUnusedFiles()) {
             loop.detach(run(workers.index(), done(store::deleteUnusedFiles)));
         }
+    }
+
+    private void applyWithOthers() {
+        applySoon.requestAfter(loop.hasElapsed(roundNs, BUSY_FOR) ? Duration.ZERO : GATHERING);
+        applyInTime();
     }
 
     private void applyInTime() {
@@ -194,6 +206,7 @@ public final class Replica implements LocalCopy {
         installing = false;
         applying = true;
         applySoon.restFor(ROUND_GAP);
+        roundNs = loop.nowNs();
         ClusterState state = around.metadata().state();
         boolean outOfTurn = order.overtakes();
         boolean passing = order.isPassing();

@@ -54,12 +54,15 @@ public final class SegmentJobs {
         private static final int MERGE = 4;
 
         public static Workers of(Loop loop, int partition) {
-            return new Workers(
-                    workers(loop, "invert-" + partition, REFRESH), workers(loop, "merge-" + partition, MERGE));
+            // The first does a whole refresh unless there is a backlog, and a flood of searches must not make new text
+            // late.
+            List<Worker> refresh = new ArrayList<>(List.of(loop.worker("invert-" + partition + "-0")));
+            refresh.addAll(lesser(loop, "invert-" + partition, 1, REFRESH));
+            return new Workers(List.copyOf(refresh), lesser(loop, "merge-" + partition, 0, MERGE));
         }
 
-        private static List<Worker> workers(Loop loop, String name, int count) {
-            return IntStream.range(0, count)
+        private static List<Worker> lesser(Loop loop, String name, int from, int to) {
+            return IntStream.range(from, to)
                     .mapToObj(n -> loop.lesserWorker(name + "-" + n))
                     .toList();
         }

@@ -14,6 +14,7 @@ import dev.shardlog.documents.writes.SourceParser;
 import dev.shardlog.documents.writes.StoredDocument;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.RowMark;
 import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.PendingDocuments.Pending;
 import dev.shardlog.index.store.TableSegment.Place;
@@ -102,6 +103,7 @@ final class DocumentTable implements Documents {
     private final long[] readBytes = new long[1];
 
     private @Nullable Lookup last;
+    private UpcomingKeys upcoming = new UpcomingKeys(0);
 
     DocumentTable(
             ShownDocuments shown,
@@ -128,13 +130,17 @@ final class DocumentTable implements Documents {
         return parser;
     }
 
+    void expect(UpcomingKeys keys) {
+        upcoming = keys;
+    }
+
     private Lookup lookUp(String scope, String id) throws IOException {
         Lookup known = last;
         last = null;
         if (known != null && known.id.equals(id) && known.scope.equals(scope)) {
             return known;
         }
-        DocumentKey key = DocumentKey.of(scope, id);
+        DocumentKey key = upcoming.keyOf(scope, id);
         Pending waiting = pending.get(key);
         if (waiting != null) {
             return new Lookup(scope, id, key, new Found(waiting.row, waiting, null, readBytes));
@@ -287,13 +293,32 @@ final class DocumentTable implements Documents {
         int count = Math.min(KeptRows.PER_PAGE - first % KeptRows.PER_PAGE, segment.leftToInstall());
         @Nullable Row[] rows = new Row[count];
         last = null;
-        shown.moveUnchanged(segment, first, rows);
+        RowMark[] marks = new RowMark[count];
+        for (int i = 0; i < count; i++) {
+            marks[i] = segment.reader.mark(first + i);
+        }
+        shown.moveUnchanged(segment, first, marks, rows);
+        takeUnchangedPending(segment, marks, rows);
         for (int done = 0; done < count; ) {
             done = offerOthers(segment, done, rows);
         }
         segment.kept.keep(first, rows);
         segment.installed += count;
         return count;
+    }
+
+    /** Shows the pending documents that a page has with the very same row, as most of a refresh's are, without reading them. */
+    private void takeUnchangedPending(TableSegment segment, RowMark[] marks, @Nullable Row[] rows) throws IOException {
+        for (int i = 0; i < marks.length; i++) {
+            Pending waiting = segment.live.get(segment.installed + i) ? null : pending.withMark(marks[i]);
+            if (waiting != null) {
+                pending.remove(waiting);
+                hide(waiting);
+                shown.revive(segment, segment.installed + i);
+                shown.noteKey(waiting.key, segment, segment.installed + i);
+                rows[i] = KeptRows.isSmall(waiting.row) ? waiting.row : null;
+            }
+        }
     }
 
     /** Offers some of that page's documents that have not moved, and adds their rows. Returns where it has stopped. */

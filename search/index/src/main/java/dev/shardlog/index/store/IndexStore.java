@@ -4,7 +4,6 @@ import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.sources.DocumentKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -214,8 +213,9 @@ public final class IndexStore {
     }
 
     /** Makes the writes to these documents quicker, if they follow soon. */
-    public void prefetch(List<DocumentKey> keys) {
-        shown.prefetch(keys);
+    public void prefetch(UpcomingKeys keys) {
+        table.expect(keys);
+        shown.prefetch(keys.all());
     }
 
     /** How much of its {@link #documents} has been read so far. A small write to a large document reads all of it. */

@@ -3,6 +3,7 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.RowMark;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.internal.hppc.IntLongHashMap;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The documents whose present text is in no segment yet, oldest first. */
@@ -20,6 +23,7 @@ final class PendingDocuments {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final int OVERHEAD_BYTES = 256;
+    private static final int FILTER_BITS = 1 << 16;
 
     static final class Pending {
         final DocumentKey key;
@@ -68,6 +72,13 @@ final class PendingDocuments {
     }
 
     private final Map<DocumentKey, Pending> byKey = new LinkedHashMap<>();
+
+    /** By the first half of their keys' hashes. Of those that share it, it may have any or none. */
+    private final IntObjectHashMap<Pending> byHash = new IntObjectHashMap<>();
+
+    /** Has a bit for each key, and some more. Most writes are to no pending document, and this tells so without a miss of the cache. */
+    private final FixedBitSet maybe = new FixedBitSet(FILTER_BITS);
+
     private final Set<Pending> notes = new LinkedHashSet<>();
 
     /** By index and shard, the least {@link Pending#since}. */
@@ -80,7 +91,22 @@ final class PendingDocuments {
 
     @Nullable
     Pending get(DocumentKey key) {
-        return byKey.get(key);
+        return maybe.get(bitOf(key.hash())) ? byKey.get(key) : null;
+    }
+
+    /** One whose present row has this mark. Null says nothing. */
+    @Nullable
+    Pending withMark(RowMark mark) {
+        Pending found = maybe.get(bitOf(mark.keyHash())) ? byHash.get(halfOf(mark.keyHash())) : null;
+        return found != null && mark.isOf(found.row) ? found : null;
+    }
+
+    private static int halfOf(long hash) {
+        return (int) (hash >>> Integer.SIZE);
+    }
+
+    private static int bitOf(long hash) {
+        return halfOf(hash) & (FILTER_BITS - 1);
     }
 
     Collection<Pending> all() {
@@ -94,6 +120,8 @@ final class PendingDocuments {
     Pending add(DocumentKey key, Row row, byte[] text, long since) {
         Pending pending = new Pending(key, row, text, since);
         byKey.put(key, pending);
+        byHash.put(halfOf(key.hash()), pending);
+        maybe.set(bitOf(key.hash()));
         if (since == NEVER) {
             notes.add(pending);
         }
@@ -137,6 +165,7 @@ final class PendingDocuments {
 
     void remove(Pending pending) {
         byKey.remove(pending.key);
+        byHash.remove(halfOf(pending.key.hash()));
         if (pending.since == NEVER) {
             notes.remove(pending);
         }
@@ -182,7 +211,11 @@ final class PendingDocuments {
         if (oldestIsStale) {
             oldestIsStale = false;
             oldest.clear();
-            byKey.values().forEach(this::noteSince);
+            maybe.clear();
+            for (Pending each : byKey.values()) {
+                noteSince(each);
+                maybe.set(bitOf(each.key.hash()));
+            }
         }
     }
 

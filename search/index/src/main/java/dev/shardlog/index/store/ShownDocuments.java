@@ -171,12 +171,12 @@ final class ShownDocuments {
      *
      * @param rows one for each document. It takes those that were at hand
      */
-    void moveUnchanged(TableSegment segment, int from, @Nullable Row[] rows) throws IOException {
+    void moveUnchanged(TableSegment segment, int from, RowMark[] marks, @Nullable Row[] rows) throws IOException {
         int count = rows.length;
-        RowMark[] marks = new RowMark[count];
+
         long[] hashes = new long[count];
         for (int i = 0; i < count; i++) {
-            marks[i] = segment.reader.mark(from + i);
+
             hashes[i] = marks[i].keyHash();
         }
         KeyHints.Guesses guesses = hints.guess(hashes);

@@ -44,6 +44,21 @@ class InstallingTest {
     }
 
     @Test
+    void pendingTextIsTakenOnlyFromASegmentWithTheSameRow() throws Exception {
+        History history = new History();
+        Copy own = new Copy(history, History.SHARDS, random, 1 << 20, List.of());
+        history.append(Write.upsert("shop", "lamp", "{\"title\":\"oak\",\"price\":1}"));
+        own.apply(Integer.MAX_VALUE);
+        for (String title : List.of("elm", "oak")) {
+            own.fetchFrom(copyWith("{\"title\":\"" + title + "\",\"price\":1}"));
+            own.store.install(own.built.removeLast());
+            var _ = own.store.installSome();
+            assertThat(own.store.pendingBytes() > 0).isEqualTo(title.equals("elm"));
+            assertThat(sourceIn(own)).isEqualTo("{\"title\":\"oak\",\"price\":1}");
+        }
+    }
+
+    @Test
     void keptRowsLeaveWithTheirSegment() throws Exception {
         History history = new History();
         Copy copy = new Copy(history, History.SHARDS, random, 1 << 20, List.of());
