@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.suggest.Collate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -200,7 +201,7 @@ public final class Searching {
                             : completedFuture(worded.reply()))
                     .thenCompose(reply -> OptionDetails.isNeededFor(result.request())
                             ? detailOptions(run, result, reply, startNs)
-                            : completedFuture(reply));
+                            : completedFuture(reply)).thenCompose(reply -> collate(run, result, reply, startNs));
         });
     }
 
@@ -245,7 +246,12 @@ public final class Searching {
                         result.caller().memory()));
     }
 
-    private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonReply first, long startNs) {
+    private CompletableFuture<JsonReply> collate(Run run, Result result, JsonReply first, long startNs) {
+Suggestions asked = result.request().suggestions();
+Map<String, Collate> collates = asked == null ? Map.of() : asked.collates(run.parameters.typedKeys());
+return collates.isEmpty() ? completedFuture(first) : followUp(run, result, SearchRequest::parse, startNs, request -> new Collation(first, collates, result.caller().memory())); }
+
+private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonReply first, long startNs) {
         SearchRequest asked = result.request();
         // A scroll's own parser would take the second search for a page.
         Parser plain = (indexes, json, nowMillis, reserved) -> OptionDetails.parse(

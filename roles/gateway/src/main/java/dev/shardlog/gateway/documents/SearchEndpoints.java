@@ -1,5 +1,8 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.query.messages.JsonReply;
+import dev.shardlog.runtime.Principal;
+import java.util.function.BiFunction;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -36,7 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** {@code _search}, {@code _count} and {@code _msearch}. */
+/** {@code _search}, {@code _count}, {@code _explain} and {@code _msearch}. */
 public final class SearchEndpoints {
     private static final int MOST_SEARCHES = 200;
     private static final int SEARCHES_AT_ONCE = 8;
@@ -77,24 +80,21 @@ public final class SearchEndpoints {
                     admission.guarding(this::multiSearch),
                     SearchParameters.FOR_ANY_SEARCH.toArray(String[]::new));
         }
-        new ScrollEndpoints(client).addTo(routes, admission);
+        routes.addWithBody(READ, "GET,POST /{index}/_explain/{id}", admission.guarding(this::explain), SearchParameters.FOR_COUNT.toArray(String[]::new));
+new ScrollEndpoints(client).addTo(routes, admission);
     }
 
-    private CompletableFuture<Reply> search(ApiCall call) {
-        SearchParameters parameters = new SearchParameters(call.query(), call.caller());
-        if (call.query().containsKey("scroll")) {
-            return Replies.of(client.scrolling().start(call.indexes(), parameters, call.body()));
-        }
-        return Replies.of(
-                call.optional("index") == null
-                        ? client.pointsInTime().search(parameters, call.body())
-                        : searching.search(call.indexes(), parameters, call.body()));
-    }
+    private CompletableFuture<Reply> search(ApiCall call) { return run(call, (parameters, body) -> {
+if (call.query().containsKey("scroll")) { return client.scrolling().start(call.indexes(), parameters, body); }
+return call.optional("index") == null ? client.pointsInTime().search(parameters, body) : searching.search(call.indexes(), parameters, body); }); }
 
-    private CompletableFuture<Reply> count(ApiCall call) {
-        return Replies.of(
-                searching.count(call.indexes(), new SearchParameters(call.query(), call.caller()), call.body()));
-    }
+private CompletableFuture<Reply> count(ApiCall call) { return run(call, (parameters, body) -> searching.count(call.indexes(), parameters, body)); }
+
+private CompletableFuture<Reply> explain(ApiCall call) { return run(call, (parameters, body) -> client.explaining().explain(call.index(), call.variable("id"), parameters, body)); }
+
+private CompletableFuture<Reply> run(ApiCall call, BiFunction<SearchParameters, byte[], CompletableFuture<JsonReply>> search) {
+SearchParameters parameters = new SearchParameters(call.query(), call.caller());
+return Replies.of(client.lookups().before(call.caller(), call.body(), body -> search.apply(parameters, body))); }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
         long startNs = loop.nowNs();
@@ -105,7 +105,7 @@ public final class SearchEndpoints {
                         .thenCompose(items -> {
                             searching.checkTogether(
                                     items.stream().map(Item::indexes).toList());
-                            Batch batch = new Batch(items, memory);
+                            Batch batch = new Batch(call.caller(), items, memory);
                             return Futures.all(Stream.generate(batch::runRest)
                                             .limit(SEARCHES_AT_ONCE)
                                             .toList())
@@ -181,7 +181,7 @@ public final class SearchEndpoints {
 
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */
     private final class Batch {
-        private final List<Item> items;
+        private final Principal caller; private final List<Item> items;
         private final SearchMemory.Reservation memory;
         private final byte[][] answers;
 
@@ -193,7 +193,7 @@ public final class SearchEndpoints {
         private int started;
         private long bytes;
 
-        Batch(List<Item> items, SearchMemory.Reservation memory) {
+        Batch(Principal caller, List<Item> items, SearchMemory.Reservation memory) { this.caller = caller;
             this.memory = memory;
             this.items = items;
             this.answers = new byte[items.size()][];
@@ -206,8 +206,7 @@ public final class SearchEndpoints {
             }
             int number = started++;
             Item item = items.get(number);
-            return searching
-                    .search(item.indexes(), item.parameters(), item.body(), suggesting)
+            return client.lookups().before(caller, item.body(), body -> searching.search(item.indexes(), item.parameters(), body, suggesting))
                     .thenApply(reply -> {
                         reply.lagMillis().ifPresent(lagMillis::accumulate);
                         return withStatus(reply.json());

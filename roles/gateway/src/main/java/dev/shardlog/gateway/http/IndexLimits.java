@@ -21,7 +21,7 @@ final class IndexLimits {
             "/_mget",
             "/_search",
             "/_msearch",
-            "/_count",
+            "/_count", "/_explain/{id}",
             "/_refresh",
             "/_mapping",
             "/_settings",

@@ -1,5 +1,9 @@
 package dev.shardlog.documents.mapping;
 
+import dev.shardlog.documents.values.LinearPatterns;
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import com.google.re2j.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -20,23 +24,30 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * One of a mapping's {@code dynamic_templates}.
  *
- * @param conditions its patterns, by their option's name
+ * @param conditions whether a path fits each of its patterns
+ * @param states of its regular expressions, together
  * @param byKind for each kind of value that it takes, the field and its members, by what follows the field's path
  */
-record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, Field>> byKind) {
+record DynamicTemplate(List<Predicate<String>> conditions, int states, Map<String, Map<String, Field>> byKind) {
     private static final int MOST = 256;
-    private static final String STAND_IN = "template";
+    private static final int MOST_STATES = 2048;
+private static final String STAND_IN = "template";
     private static final String NAME = "{name}";
     private static final List<String> CONDITIONS = List.of("match", "unmatch", "path_match", "path_unmatch");
     private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
 
-    static List<DynamicTemplate> parseAll(JsonNode list) {
+    private enum Syntax { SIMPLE, REGEX }
+
+static List<DynamicTemplate> parseAll(JsonNode list) {
         if (list.size() > MOST || !(list.isArray() || list.isMissingNode())) {
             throw Failure.invalid("[dynamic_templates] must be a list of at most " + MOST);
         }
-        return list.valueStream()
+        List<DynamicTemplate> all = list.valueStream()
                 .map(named -> parse(Json.onlyMember("dynamic_templates", named).getValue()))
-                .toList();
+                .toList(); if (statesOf(all) > MOST_STATES) { throw Failure.invalid("the regular expressions of [dynamic_templates] may have " + MOST_STATES + " characters together, once their repeats are written out"); }
+return all; }
+
+static int statesOf(List<DynamicTemplate> all) { return all.stream().mapToInt(DynamicTemplate::states).sum();
     }
 
     private static DynamicTemplate parse(JsonNode json) {
@@ -50,13 +61,16 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
                 "match_pattern",
                 "match_mapping_type",
                 "mapping");
-        Unsupported.unlessDefault(json, "match_pattern", "simple");
+        boolean regular = Json.choice(json, "match_pattern", Syntax.SIMPLE) == Syntax.REGEX;
         Json.members("mapping", json.path("mapping"));
-        Map<String, String> conditions = new TreeMap<>();
-        CONDITIONS.stream().filter(json::has).forEach(name -> conditions.put(name, Json.scalar(name, json.get(name))));
-        if (conditions.values().stream().anyMatch(pattern -> pattern.length() > Mapping.MAX_PATH_CHARS)) {
-            throw Failure.invalid("a template's pattern may have at most " + Mapping.MAX_PATH_CHARS + " characters");
-        }
+List<Predicate<String>> conditions = new ArrayList<>(); int states = 0;
+for (String option : CONDITIONS.stream().filter(json::has).toList()) {
+String pattern = Json.scalar(option, json.get(option));
+if (pattern.length() > Mapping.MAX_PATH_CHARS) { throw Failure.invalid("a template's pattern may have at most " + Mapping.MAX_PATH_CHARS + " characters"); }
+Pattern compiled = regular ? LinearPatterns.compile(pattern, 0) : null;
+Predicate<String> fits = compiled == null ? text -> Names.matches(pattern, text) : compiled::matches;
+conditions.add(path -> fits.test(option.startsWith("path_") ? path : nameOf(path)) != option.endsWith("unmatch"));
+states += compiled == null ? 0 : compiled.programSize(); }
         String asked = json.has("match_mapping_type")
                 ? Json.scalar("match_mapping_type", json.get("match_mapping_type"))
                 : "*";
@@ -83,8 +97,9 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
         if (byKind.isEmpty()) {
             throw requireNonNull(misfit);
         }
-        return new DynamicTemplate(conditions, byKind);
-    }
+        return new DynamicTemplate(conditions, states, byKind); }
+
+private static String nameOf(String path) { return path.substring(path.lastIndexOf('.') + 1); }
 
     private static Map<String, Field> fieldsOf(String mapping, String usualType) {
         ObjectNode field = Json.object().put("type", usualType).setAll((ObjectNode)
@@ -101,11 +116,7 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
     /** Null unless it is for this path, whose value would otherwise get the field {@code guess}. */
     @Nullable
     Map<String, Field> fieldsFor(String path, Field guess) {
-        String name = path.substring(path.lastIndexOf('.') + 1);
-        boolean fits = conditions.entrySet().stream()
-                .allMatch(condition ->
-                        Names.matches(condition.getValue(), condition.getKey().startsWith("path_") ? path : name)
-                                != condition.getKey().endsWith("unmatch"));
+boolean fits = conditions.stream().allMatch(condition -> condition.test(path));
         Map<String, Field> fields = fits
                 ? byKind.get(
                         guess.type() == FieldType.TEXT ? "string" : guess.type().label())
@@ -114,7 +125,7 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
             return null;
         }
         Map<String, Field> named = new LinkedHashMap<>(fields);
-        named.replaceAll((rest, field) -> field.withMultiFieldRenamed(NAME, name));
+        named.replaceAll((rest, field) -> field.withMultiFieldRenamed(NAME, nameOf(path)));
         // As in OpenSearch, a date that names no format gets the one that was detected.
         named.computeIfPresent(
                 "",

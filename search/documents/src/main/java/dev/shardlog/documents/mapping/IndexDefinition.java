@@ -23,7 +23,12 @@ public final class IndexDefinition {
 
     private static final int MOST_BYTES = 1 << 20;
 
-    private final ObjectNode settings;
+/** For the regular expressions of one call of {@link #shape}: a character against a state. A usual field takes a few hundred. */
+private static final long MOST_MATCHING_STEPS = 4_000_000;
+
+    private static final int STATES_PER_WEIGHT = 4;
+
+private final ObjectNode settings;
     private final ObjectNode options;
     private final boolean copies;
     private final boolean nests;
@@ -124,7 +129,7 @@ public final class IndexDefinition {
     /** How much it counts toward {@link Capacity#MAX_FIELDS}. */
     long weight() {
         return (stored.length + analyses.recipeChars()) / IndexHeader.BYTES_PER_WEIGHT
-                + templateFields().count();
+                + templateFields().count() + DynamicTemplate.statesOf(templates) / STATES_PER_WEIGHT;
     }
 
     ObjectNode settings() {
@@ -165,13 +170,18 @@ public final class IndexDefinition {
         return multiplies;
     }
 
-    /** What {@code date_detection} and the templates make of the fields that a document's values suggest. */
+    /**
+ * What {@code date_detection} and the templates make of the fields that a document's values suggest. If regular expressions make that
+ * slow, it gives only the first fields. The write then waits for those, and gets the rest in later turns.
+ */
     Map<String, Field> shape(Map<String, Field> guesses, Set<String> mapped) {
         if (templates.isEmpty() && detectsDates) {
             return guesses;
         }
         Map<String, Field> shaped = new LinkedHashMap<>();
-        guesses.forEach((path, guess) -> {
+        int states = DynamicTemplate.statesOf(templates); long steps = 0;
+for (Map.Entry<String, Field> each : guesses.entrySet()) { if (steps > MOST_MATCHING_STEPS) { break; }
+String path = each.getKey(); Field guess = each.getValue();
             String parent = Mapping.parentOf(path);
             Field around = shaped.get(parent);
             boolean hasPlace = around == null
@@ -180,7 +190,7 @@ public final class IndexDefinition {
             if (mapped.contains(path)) {
                 shaped.put(path, guess);
             } else if (hasPlace && !shaped.containsKey(path)) {
-                Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
+                steps += (long) states * path.length(); Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
                 templates.stream()
                         .flatMap(template -> Stream.ofNullable(template.fieldsFor(path, usual)))
                         .findFirst()
@@ -189,9 +199,6 @@ public final class IndexDefinition {
                             if (shaped.size() < Mapping.MAX_FIELDS) {
                                 shaped.put(path + rest, field);
                             }
-                        });
-            }
-        });
-        return shaped;
+                        }); } } return shaped;
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.index.analysis;
 
+import dev.shardlog.documents.values.LinearPatterns;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.re2j.Matcher;
@@ -11,26 +12,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/**
- * A regular expression in a recipe. Java's own engine can take exponential time, and overflows the stack at a depth that differs
- * between replicas, so RE2 runs these. It has no lookaround and no back references.
- */
+/** A {@linkplain LinearPatterns regular expression} in a recipe. */
 final class TextPattern {
-    private static final int MOST_CHARS = 512;
-    private static final int MOST_STATES = 512;
-    private static final int MOST_REPEATS = 1000;
-
     /** Few of a pattern's states are live at once. */
     private static final int STATES_PER_STEP = 4;
 
     /** Finding one match is linear, but finding all may read the rest of the text for each. */
     private static final int STEPS_PER_READ = 8;
 
-    private static final Pattern REPEAT = Pattern.compile("\\\\x\\{\\w+\\}|\\\\.|(\\d+),?\\}");
     private static final Pattern PIECE = Pattern.compile("(?s)\\$(\\d)|\\\\(.)|([^$\\\\]+)|.");
-    private static final Pattern CLASS_SYNTAX = Pattern.compile(
-            "(?s)\\\\[pP]\\{(Alpha|Alnum|Digit|Punct|Space|Lower|Upper|ASCII|Blank|Cntrl)\\}|\\\\.|&&|.");
-
     /** A part of the replacement: a group of the match, or else some text. */
     private record Piece(int group, String text) {}
 
@@ -38,58 +28,12 @@ final class TextPattern {
     private final List<Piece> replacement = new ArrayList<>();
 
     TextPattern(Part part, String source) {
-        if (source.length() > MOST_CHARS
-                || part.text("replacement", "").length() > MOST_CHARS
-                || repeatsIn(source) > MOST_REPEATS) {
-            throw tooLarge();
-        }
-        try {
-            this.pattern = Pattern.compile(inSyntaxOfRe2(source), flagsOf(part));
-        } catch (PatternSyntaxException refused) {
-            throw Failure.invalid("the pattern [" + source + "] is not supported: " + refused.getDescription());
-        }
-        if (pattern.programSize() > MOST_STATES) {
-            throw tooLarge();
-        }
+if (part.text("replacement", "").length() > LinearPatterns.MOST_CHARS) { throw LinearPatterns.tooLarge(); }
+this.pattern = LinearPatterns.compile(source, flagsOf(part));
         for (Matcher piece = PIECE.matcher(part.text("replacement", "")); piece.find(); ) {
             String text = piece.group(2) != null ? piece.group(2) : piece.group(3);
             replacement.add(text != null ? new Piece(-1, text) : new Piece(group(String.valueOf(piece.group(1))), ""));
         }
-    }
-
-    private static Failure tooLarge() {
-        return Failure.invalid("a pattern or its replacement may have " + MOST_CHARS
-                + " characters, also once its repeats are written out");
-    }
-
-    /** As if each lay within the others. */
-    private static double repeatsIn(String source) {
-        double product = 1;
-        for (Matcher repeat = REPEAT.matcher(source); repeat.find(); ) {
-            product *= repeat.group(1) == null ? 1 : Math.max(1, Double.parseDouble(repeat.group(1)));
-        }
-        return product;
-    }
-
-    /** Respells Java's POSIX classes, and refuses the classes within classes that RE2 would take for plain characters. */
-    private static String inSyntaxOfRe2(String source) {
-        StringBuilder out = new StringBuilder();
-        boolean inClass = false;
-        for (Matcher next = CLASS_SYNTAX.matcher(source); next.find(); ) {
-            String text = next.group();
-            if (inClass && (text.equals("[") || text.equals("&&"))) {
-                throw Failure.invalid(
-                        "the pattern [" + source + "] is not supported: it combines classes of characters");
-            }
-            inClass = text.equals("[") || (inClass && !text.equals("]"));
-            if (next.group(1) != null) {
-                String posix =
-                        (text.startsWith("\\P") ? "[:^" : "[:") + next.group(1).toLowerCase(Locale.ROOT) + ":]";
-                text = inClass ? posix : "[" + posix + "]";
-            }
-            out.append(text);
-        }
-        return out.toString();
     }
 
     private static int flagsOf(Part part) {

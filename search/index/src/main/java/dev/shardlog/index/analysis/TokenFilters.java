@@ -125,7 +125,8 @@ final class TokenFilters {
                 boolean all = part.flag("all", true);
                 yield in -> new Respelled(in, word -> pattern.replace(word, all, (textEnd, resultEnd) -> {}));
             }
-            case "stemmer" -> Stemmers.named(part.text("language", part.text("name", "porter")));
+            case "dictionary_decompounder" -> Compounds.of(part);
+case "stemmer" -> Stemmers.named(part.text("language", part.text("name", "porter")));
             case "snowball" -> Stemmers.snowball(part.text("language", part.text("name", "English")));
             case "stemmer_override" -> Stemmers.overriding(part);
             case "word_delimiter", "word_delimiter_graph" -> WordDelimiters.of(part);

@@ -1,5 +1,7 @@
 package dev.shardlog.index.queries;
 
+import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.queries.ScoreFunction;
 import dev.shardlog.index.functions.FunctionClause;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Window;
@@ -17,7 +19,10 @@ final class FunctionTranslator {
         if (!scored && asked.minScore() <= 0) {
             return translator.translate(asked.query(), false);
         }
-        Map<Integer, Clause> filters = new HashMap<>();
+        if (asked.lacksPivot() && asked.functions().getFirst().function() instanceof ScoreFunction.RankCurve curve) {
+Statistics.Size codes = translator.vocabulary().sumOf(translator.scoped(curve.column().path()));
+return translate(translator, FunctionScore.ofValues(curve.column().path(), curve.withPivotOf(codes)), scored); }
+Map<Integer, Clause> filters = new HashMap<>();
         for (int place = 0; place < asked.functions().size(); place++) {
             Query filter = asked.functions().get(place).filter();
             if (filter != null) {

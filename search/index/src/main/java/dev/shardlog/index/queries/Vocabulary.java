@@ -25,7 +25,10 @@ public interface Vocabulary {
     /** How many words all documents have in a field, one of whose terms has been asked about. */
     long words(String field);
 
-    /** The factor that makes a term score as if this many documents had it. */
+    /** How many numbers a column has, and their sum. */
+Statistics.Size sumOf(String field) throws IOException;
+
+/** The factor that makes a term score as if this many documents had it. */
     float reweigh(Term term, long frequency);
 
     /** What scores a term, or the terms of a phrase. Null if nothing will be scored. */

@@ -45,7 +45,7 @@ final class Features {
         if (nearness.pivot() <= 0) {
             throw Failure.invalid("[distance_feature] needs a [pivot] above 0");
         }
-        return scoredBy(path, nearness);
+        return FunctionScore.ofValues(path, nearness);
     }
 
     private static long millisOf(FieldQueries fields, Field field, JsonNode origin) {
@@ -71,7 +71,7 @@ final class Features {
             throw Failure.invalid("[log] is not supported for [" + path + "], whose [positive_score_impact] is false");
         }
         String name = shapes.isEmpty() ? "saturation" : shapes.getFirst();
-        return scoredBy(
+        return FunctionScore.ofValues(
                 path,
                 curveOf(
                         new SearchColumn(path, FieldType.LONG),
@@ -88,7 +88,8 @@ final class Features {
             case LINEAR -> new String[0];
         };
         Json.allow(name, options, needed);
-        float[] numbers = {1, 1};
+        if (shape == ScoreFunction.RankCurve.Shape.SATURATION && !options.hasNonNull("pivot")) { return new ScoreFunction.RankCurve(column, shape, 0, 1); }
+float[] numbers = {1, 1};
         for (int i = 0; i < needed.length; i++) {
             numbers[i] = FunctionScore.factorOf(options, needed[i], 0);
             if (numbers[i] == 0 || (shape == ScoreFunction.RankCurve.Shape.LOG && numbers[i] < 1)) {
@@ -97,15 +98,5 @@ final class Features {
             }
         }
         return new ScoreFunction.RankCurve(column, shape, numbers[0], numbers[1]);
-    }
-
-    private static Query scoredBy(String path, ScoreFunction function) {
-        return new FunctionScore(
-                new Exists(path),
-                List.of(new FunctionScore.Weighted(null, function, 1)),
-                FunctionScore.ScoreMode.FIRST,
-                FunctionScore.BoostMode.MULTIPLY,
-                Float.MAX_VALUE,
-                0);
     }
 }

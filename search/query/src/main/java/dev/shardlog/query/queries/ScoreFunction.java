@@ -1,5 +1,6 @@
 package dev.shardlog.query.queries;
 
+import dev.shardlog.query.model.Statistics;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
@@ -164,7 +165,7 @@ public sealed interface ScoreFunction {
     /**
      * A {@code rank_feature}, of a document's greatest value.
      *
-     * @param pivot for a logarithm, what is added first
+     * @param pivot for a logarithm, what is added first; 0 if it is left to the index's statistics
      */
     @WireName("RankCurve")
     record RankCurve(SearchColumn column, Shape shape, float pivot, float exponent) implements ScoreFunction {
@@ -175,7 +176,12 @@ public sealed interface ScoreFunction {
             LINEAR
         }
 
-        /** It never falls as the {@linkplain RankFeature#code code} rises. */
+        public boolean lacksPivot() { return pivot == 0; }
+
+/** The mean of the codes stands for about the geometric mean of the values, which Lucene takes. */
+public RankCurve withPivotOf(Statistics.Size codes) { return new RankCurve(column, shape, codes.documents() == 0 ? 1 : RankFeature.valueOf((long) (float) ((double) codes.words() / codes.documents())), exponent); }
+
+/** It never falls as the {@linkplain RankFeature#code code} rises. */
         public double of(long code) {
             float value = RankFeature.valueOf(code);
             return switch (shape) {

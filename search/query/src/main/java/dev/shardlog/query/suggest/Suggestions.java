@@ -1,5 +1,6 @@
 package dev.shardlog.query.suggest;
 
+import java.util.LinkedHashMap;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
@@ -25,7 +26,7 @@ public final class Suggestions {
     private static final int MAX_TEXT_CHARS = 1000;
 
     /** @param lookups one for each index */
-    private record Named(String name, String kind, Suggestion suggestion, List<Lookup> lookups) {}
+    private record Named(String name, String kind, Suggestion suggestion, List<Lookup> lookups) { String key(boolean typed) { return (typed ? kind + "#" : "") + name; } }
 
     private final List<Named> all = new ArrayList<>();
 
@@ -94,7 +95,12 @@ public final class Suggestions {
         return all.stream().anyMatch(named -> named.suggestion() instanceof CompletionSuggestion);
     }
 
-    public List<Lookup> firstLookups() {
+    /** By the names that their suggestions have in the answer. */
+public Map<String, Collate> collates(boolean typedKeys) { Map<String, Collate> collates = new LinkedHashMap<>();
+for (Named named : all) { if (named.suggestion() instanceof PhraseSuggestion phrase && phrase.collate() != null) { collates.put(named.key(typedKeys), phrase.collate()); } }
+return collates; }
+
+public List<Lookup> firstLookups() {
         return all.stream().flatMap(named -> named.lookups().stream()).toList();
     }
 
@@ -141,7 +147,7 @@ public final class Suggestions {
         for (Named named : first.isEmpty() ? List.<Named>of() : all) {
             named.suggestion()
                     .write(
-                            json.putArray((typedKeys ? named.kind() + "#" : "") + named.name()),
+                            json.putArray(named.key(typedKeys)),
                             named.lookups().getFirst().text(),
                             first.subList(place, place + named.lookups().size()),
                             memory,

@@ -47,7 +47,7 @@ final class LateRequestsTest {
 
     /** Those that write documents, or change nothing. */
     private static final String NO_ORDER =
-            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_analyze|_reindex|_(delete|update)_by_query|_rejections|_export)(/.*)?|POST /_log/producers";
+            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_explain|_refresh|_analyze|_reindex|_(delete|update)_by_query|_rejections|_export)(/.*)?|POST /_log/producers";
 
     /** How the late copy is held up. */
     enum Delay {
