@@ -158,6 +158,10 @@ public final class Gateway implements HttpServer.Handler {
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor);
+        search.searching().observe(ended -> {
+            log.note(ended);
+            metrics.usage.note(ended);
+        });
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster);
         ActionEndpoints actions = new ActionEndpoints(loop, metadata, cluster, search.documents());
         RecordEndpoints records =
@@ -337,6 +341,7 @@ public final class Gateway implements HttpServer.Handler {
                 .thenApply(reply -> {
                     long tookNs = loop.nowNs() - startedNs;
                     log.note(request, caller, reply, tookNs);
+                    metrics.usage.note(caller, match.permission(), reply.status(), tookNs);
                     return RequestLog.withOpaqueId(reply, request.headers());
                 })
                 .thenCompose(reply -> match.pretty()

@@ -10,6 +10,7 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+
 /** Finds which corrections have hits, by one search that counts the {@link Collate} query of each, and leaves out or marks the others. */
 final class Collation implements FollowUp {
     private final JsonNode reply;
@@ -33,7 +34,9 @@ final class Collation implements FollowUp {
     public byte[] search() {
         ObjectNode filters = Json.object();
         collates.forEach((name, collate) -> optionsOf(name)
-                .forEach(option -> filters.set(String.valueOf(filters.size()), collate.queryFor(option.get("text").asString(), memory))));
+                .forEach(option -> filters.set(
+                        String.valueOf(filters.size()),
+                        collate.queryFor(option.get("text").asString(), memory))));
         ObjectNode search = Json.object().put("size", 0).put("track_total_hits", false);
         if (!filters.isEmpty()) {
             search.withObject("/aggs/found/filters").set("filters", filters);
@@ -50,7 +53,10 @@ final class Collation implements FollowUp {
             if (optionsOf(named.getKey()) instanceof ArrayNode options) {
                 List<JsonNode> kept = new ArrayList<>();
                 for (JsonNode option : options) {
-                    boolean found = buckets.path(String.valueOf(place++)).path("doc_count").asLong(0) > 0;
+                    boolean found = buckets.path(String.valueOf(place++))
+                                    .path("doc_count")
+                                    .asLong(0)
+                            > 0;
                     if (kept.size() < collate.size() && (found || collate.prunes())) {
                         kept.add(collate.prunes() ? ((ObjectNode) option).put("collate_match", found) : option);
                     }

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+
 /** Runs {@code _explain}, as a search for one document in which the query only scores. It lives on a loop. */
 public final class Explaining {
     private final Access access;
@@ -21,12 +22,17 @@ public final class Explaining {
     /** @param name an index, or an alias of one */
     public CompletableFuture<JsonReply> explain(String name, String id, SearchParameters parameters, byte[] body) {
         SearchParameters plain = parameters.only(SearchParameters.FOR_REPLICAS);
-        return searching.read(parameters.token(), body, json -> searchFor(id, parameters, json))
+        return searching
+                .read(parameters.token(), body, json -> searchFor(id, parameters, json))
                 .thenCompose(search -> access.read(state -> Names.onlyIndex(state, name))
-                        .thenCompose(index -> searching.search(index, plain, search)
+                        .thenCompose(index -> searching
+                                .search(index, plain, search)
                                 .thenCompose(found -> searching.read(parameters.token(), found.json(), json -> {
                                     JsonNode hit = json.at("/hits/hits/0");
-                                    return new JsonReply(hit.isMissingNode() ? 404 : 200, Json.writeAsSpelled(word(index, id, hit)), found.lagMillis());
+                                    return new JsonReply(
+                                            hit.isMissingNode() ? 404 : 200,
+                                            Json.writeAsSpelled(word(index, id, hit)),
+                                            found.lagMillis());
                                 }))));
     }
 
@@ -50,7 +56,10 @@ public final class Explaining {
         if (!own.isMissingNode()) {
             json.set("explanation", own);
         } else if (!hit.isMissingNode()) {
-            json.putObject("explanation").put("value", 0.0).put("description", "no match").putArray("details");
+            json.putObject("explanation")
+                    .put("value", 0.0)
+                    .put("description", "no match")
+                    .putArray("details");
         }
         return json;
     }

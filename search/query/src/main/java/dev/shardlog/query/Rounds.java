@@ -135,6 +135,7 @@ final class Rounds {
                 || search.page().top() > MOST_HITS_TO_SPARE_SOURCES
                 || !search.needsStatistics()
                 || !search.onlyRanksByStatistics()
+                || search.isProfiled()
                 || !history.isWorthTrying()) {
             return run();
         }

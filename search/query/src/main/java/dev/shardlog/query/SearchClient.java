@@ -38,7 +38,8 @@ public final class SearchClient {
     private final Searching searching;
     private final Scrolling scrolling;
     private final PointsInTime pointsInTime;
-    private final DocumentClient documents; private final TermLookups lookups;
+    private final DocumentClient documents;
+    private final TermLookups lookups;
 
     /** For a client that is in no zone. */
     public SearchClient(Loop loop, Network network, Metadata metadata, Tails tails) {
@@ -56,9 +57,13 @@ public final class SearchClient {
         PinClient pins = new PinClient(access, scatter, indexers);
         this.scrolling = new Scrolling(loop, pins, searching);
         this.pointsInTime = new PointsInTime(pins, searching);
-        this.documents = new DocumentClient(access, network, memory); this.lookups = new TermLookups(documents); }
+        this.documents = new DocumentClient(access, network, memory);
+        this.lookups = new TermLookups(documents);
+    }
 
-public TermLookups lookups() { return lookups; }
+    public TermLookups lookups() {
+        return lookups;
+    }
 
     public DocumentClient documents() {
         return documents;
@@ -122,9 +127,11 @@ public TermLookups lookups() { return lookups; }
         return searching;
     }
 
-    public Explaining explaining() { return new Explaining(access, searching); }
+    public Explaining explaining() {
+        return new Explaining(access, searching);
+    }
 
-public Scrolling scrolling() {
+    public Scrolling scrolling() {
         return scrolling;
     }
 

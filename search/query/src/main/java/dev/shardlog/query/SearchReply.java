@@ -10,10 +10,12 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.plan.Search;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * The answer to a search, merged from what the indexers found.
@@ -48,6 +50,13 @@ record SearchReply(JsonReply reply, @Nullable Recount recount) {
                     json.putObject("aggregations"),
                     search.aggregations(),
                     parts.stream().map(IndexerMessages.Part::aggregations).toList());
+        }
+        if (search.isProfiled()) {
+            ArrayNode shards = json.putObject("profile").putArray("shards");
+            parts.stream()
+                    .map(IndexerMessages.Part::profile)
+                    .filter(Objects::nonNull)
+                    .forEach(each -> shards.addRawValue(new RawValue(each)));
         }
         request.finish().accept(json, best);
         hits.wordTotal(found);

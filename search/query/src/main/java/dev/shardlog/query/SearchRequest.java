@@ -71,7 +71,7 @@ record SearchRequest(
     static SearchRequest parse(List<Mapping> mappings, JsonNode json, long nowMillis, SearchMemory.Reservation memory) {
         return Unsupported.gathering(() -> {
             Json.allow("search", json, KEYS);
-            Unsupported.unlessDefault(json, "profile", "false");
+
             Unsupported.unlessDefault(json, "terminate_after", "0");
 
             return parse(mappings, json, Paging.parse(mappings, json), nowMillis, memory);
@@ -108,7 +108,8 @@ record SearchRequest(
                 columns,
                 nowMillis,
                 readers.stream().anyMatch(QueryParser::hasLeftUnread),
-                timeoutOf(json));
+                timeoutOf(json),
+                Json.flag(json, "profile", false));
         Search search = new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan);
         return new SearchRequest(
                 rescoring == null ? search : rescoring.widen(search),

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.suggest.Collate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -19,6 +18,7 @@ import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.NameResolver;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.query.suggest.Collate;
 import dev.shardlog.query.suggest.SuggestSteps;
 import dev.shardlog.query.suggest.Suggestions;
 import dev.shardlog.runtime.Failure;
@@ -31,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,7 +60,7 @@ public final class Searching {
     }
 
     /** Where one search's work on this node is done, and counted. */
-    private record Work(Offload offload, SuggestSteps suggesting) {}
+    private record Work(Offload offload, SuggestSteps suggesting, AtomicReference<List<Mapping>> searched) {}
 
     private interface Parser {
         SearchRequest apply(List<Mapping> indexes, ObjectNode body, long nowMillis, SearchMemory.Reservation memory);
@@ -74,6 +75,8 @@ public final class Searching {
     /** Where refreshes follow each other closely, sending searches early would only send them twice. */
     private boolean guessesHold = true;
 
+    private Consumer<EndedSearch> observer = ended -> {};
+
     Searching(Access access, Scatter scatter, SearchMemory memory) {
         this.memory = memory;
         this.access = access;
@@ -87,6 +90,11 @@ public final class Searching {
         return memory;
     }
 
+    /** It is told on the loop, and replaces the last one. */
+    public void observe(Consumer<EndedSearch> searches) {
+        observer = searches;
+    }
+
     /** Throws if the lists of indexes of one request's searches would take long to resolve. */
     public void checkTogether(List<String> lists) {
         Names.checkTogether(access.metadata.state(), lists);
@@ -94,8 +102,11 @@ public final class Searching {
 
     /** @param indexes a list of names, aliases and patterns */
     public CompletableFuture<JsonReply> count(String indexes, SearchParameters parameters, byte[] body) {
-        return replanning(
-                PLANS,
+        Work work = workOf(parameters, SuggestSteps.ofRequest());
+        return observed(
+                work,
+                parameters,
+                body,
                 loop.nowNs(),
                 () -> new Run(
                                 indexes,
@@ -104,7 +115,7 @@ public final class Searching {
                                 json -> SearchRequest.checkCount(json, parameters),
                                 SearchRequest::parseCount,
                                 null,
-                                workOf(parameters, SuggestSteps.ofRequest()))
+                                work)
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(Json.object().put("count", SearchReply.total(result.parts())), result)))));
@@ -120,8 +131,10 @@ public final class Searching {
             String indexes, SearchParameters parameters, byte[] body, Steps suggesting) {
         long startNs = loop.nowNs();
         Work work = workOf(parameters, suggesting);
-        return replanning(
-                PLANS,
+        return observed(
+                work,
+                parameters,
+                body,
                 startNs,
                 () -> search(
                         new Run(
@@ -142,8 +155,10 @@ public final class Searching {
         Work work = workOf(parameters, SuggestSteps.ofRequest());
         Parser parser = (indexes, json, nowMillis, reserved) -> adapt.apply(
                 SearchRequest.parse(indexes, json.without("pit"), pin.memo().createdMillis(), reserved));
-        return replanning(
-                        PLANS,
+        return observed(
+                        work,
+                        parameters,
+                        body,
                         startNs,
                         () -> search(
                                 new Run("", parameters, body, SearchRequest::checkUnmarked, parser, pin, work),
@@ -152,7 +167,10 @@ public final class Searching {
     }
 
     private Work workOf(SearchParameters parameters, Steps suggesting) {
-        return new Work(workers.of(parameters.token()).refusable(), new SuggestSteps(suggesting));
+        return new Work(
+                workers.of(parameters.token()).refusable(),
+                new SuggestSteps(suggesting),
+                new AtomicReference<>(List.of()));
     }
 
     /** Takes something from a search's body, off the loop if that is large. */
@@ -170,6 +188,21 @@ public final class Searching {
                     Failure.Kind.TOO_LARGE,
                     "a search may have " + SearchRequest.MAX_BYTES + " bytes, counted once for each of its indexes");
         }
+    }
+
+    private CompletableFuture<JsonReply> observed(
+            Work work,
+            SearchParameters parameters,
+            byte[] body,
+            long startNs,
+            Supplier<CompletableFuture<JsonReply>> run) {
+        return replanning(PLANS, startNs, run)
+                .whenComplete((reply, error) -> observer.accept(new EndedSearch(
+                        requireNonNull(work.searched().get()),
+                        parameters.token(),
+                        body,
+                        loop.nowNs() - startNs,
+                        error != null)));
     }
 
     /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move, or a field get its type. */
@@ -201,7 +234,8 @@ public final class Searching {
                             : completedFuture(worded.reply()))
                     .thenCompose(reply -> OptionDetails.isNeededFor(result.request())
                             ? detailOptions(run, result, reply, startNs)
-                            : completedFuture(reply)).thenCompose(reply -> collate(run, result, reply, startNs));
+                            : completedFuture(reply))
+                    .thenCompose(reply -> collate(run, result, reply, startNs));
         });
     }
 
@@ -247,11 +281,20 @@ public final class Searching {
     }
 
     private CompletableFuture<JsonReply> collate(Run run, Result result, JsonReply first, long startNs) {
-Suggestions asked = result.request().suggestions();
-Map<String, Collate> collates = asked == null ? Map.of() : asked.collates(run.parameters.typedKeys());
-return collates.isEmpty() ? completedFuture(first) : followUp(run, result, SearchRequest::parse, startNs, request -> new Collation(first, collates, result.caller().memory())); }
+        Suggestions asked = result.request().suggestions();
+        Map<String, Collate> collates = asked == null ? Map.of() : asked.collates(run.parameters.typedKeys());
+        return collates.isEmpty()
+                ? completedFuture(first)
+                : followUp(
+                        run,
+                        result,
+                        SearchRequest::parse,
+                        startNs,
+                        request ->
+                                new Collation(first, collates, result.caller().memory()));
+    }
 
-private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonReply first, long startNs) {
+    private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonReply first, long startNs) {
         SearchRequest asked = result.request();
         // A scroll's own parser would take the second search for a page.
         Parser plain = (indexes, json, nowMillis, reserved) -> OptionDetails.parse(
@@ -417,6 +460,7 @@ private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonR
 
         private CompletableFuture<Found> find(ClusterState state, List<Mapping> indexes) {
             checkSize(body, indexes.size());
+            work.searched().setPlain(indexes);
             // What a wrong guess still receives is dropped.
             reserved.close();
             reserved = memory.reserve();

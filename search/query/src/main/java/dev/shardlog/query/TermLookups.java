@@ -1,5 +1,8 @@
 package dev.shardlog.query;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.documents.writes.Document;
@@ -15,11 +18,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Replaces each look-up in a {@code terms} query by the values that its document has now, before a search is parsed. It reads only
  * what the token could search, and nothing that a mapping hides. It lives on a loop.
@@ -41,14 +43,18 @@ public final class TermLookups {
     }
 
     /** Gives a search its body. If that has no look-up, it does so at once. */
-    public <T> CompletableFuture<T> before(Principal caller, byte[] body, Function<byte[], CompletableFuture<T>> search) {
+    public <T> CompletableFuture<T> before(
+            Principal caller, byte[] body, Function<byte[], CompletableFuture<T>> search) {
         if (!mayBeIn(body)) {
             return search.apply(body);
         }
         Offload offload = workers.of(caller.name()).refusable();
-        return documents.memory().during(memory -> offload.run(body.length, () -> parse(caller, body, memory))
-                .thenCompose(parsed -> parsed.lookups.isEmpty() ? completedFuture(body) : resolve(parsed, offload, memory))
-                .thenCompose(search));
+        return documents
+                .memory()
+                .during(memory -> offload.run(body.length, () -> parse(caller, body, memory))
+                        .thenCompose(parsed ->
+                                parsed.lookups.isEmpty() ? completedFuture(body) : resolve(parsed, offload, memory))
+                        .thenCompose(search));
     }
 
     private static boolean mayBeIn(byte[] body) {
@@ -70,7 +76,12 @@ public final class TermLookups {
                 if (Stream.of("index", "id", "path").allMatch(options::has)) {
                     Json.allow("terms", options, "index", "id", "path", "store");
                     Unsupported.unlessDefault(options, "store", "false");
-                    into.add(new Lookup(terms, field, Json.scalar("index", options.get("index")), Json.scalar("id", options.get("id")), Json.scalar("path", options.get("path"))));
+                    into.add(new Lookup(
+                            terms,
+                            field,
+                            Json.scalar("index", options.get("index")),
+                            Json.scalar("id", options.get("id")),
+                            Json.scalar("path", options.get("path"))));
                 }
             });
         }
@@ -82,7 +93,9 @@ public final class TermLookups {
 
     private CompletableFuture<byte[]> resolve(Parsed parsed, Offload offload, SearchMemory.Reservation memory) {
         return documents
-                .read(reader -> Futures.all(parsed.lookups.stream().map(lookup -> reader.get(lookup.index, lookup.id)).toList()))
+                .read(reader -> Futures.all(parsed.lookups.stream()
+                        .map(lookup -> reader.get(lookup.index, lookup.id))
+                        .toList()))
                 .thenCompose(found -> offload.run(() -> {
                     SourceFiltering filtering = new SourceFiltering();
                     for (int i = 0; i < found.size(); i++) {
@@ -91,7 +104,10 @@ public final class TermLookups {
                         Document document = found.get(i).document();
                         if (document != null) {
                             memory.add(SearchMemory.parsedBytes(document.source()));
-                            addValues(Json.read(filtering.apply(found.get(i).shown(), document.source())), lookup.path, values);
+                            addValues(
+                                    Json.read(filtering.apply(found.get(i).shown(), document.source())),
+                                    lookup.path,
+                                    values);
                         }
                     }
                     return Json.writeAsSpelled(parsed.search);

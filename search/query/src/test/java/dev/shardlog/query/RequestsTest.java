@@ -52,7 +52,7 @@ class RequestsTest {
             {"query": {"match": {"t": {"query": "a", "fuzziness": 3}}}} | [fuzziness] must be
             {"query": {"bool": {"minimum_should_match": "most"}}}       | [minimum_should_match] must be
             {"query": {"multi_match": {"query": "a", "type": "any"}}}   | [any] is not supported
-            {"query": {"terms": {"t": {"index": "other"}}}}             | looking them up
+            {"query": {"terms": {"t": {"index": "other"}}}}             | [id] and [path]
             {"sort": "t"}                                               | [t], which is text
             {"sort": "_script"}                                         | [_script] is not supported
             {"search_after": [1]}                                       | needs a [sort]

@@ -167,7 +167,15 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
             if (Names.parts(request.indexes()).stream().noneMatch(name -> name.contains("*"))) {
                 values.remove("expand_wildcards");
             }
-            return copyPage(() -> search.lookups().before(call.caller(), request.firstSearch(), body -> search.scrolling().start(request.indexes(), new SearchParameters(values, call.caller()), body)))
+            return copyPage(() -> search.lookups()
+                            .before(
+                                    call.caller(),
+                                    request.firstSearch(),
+                                    body -> search.scrolling()
+                                            .start(
+                                                    request.indexes(),
+                                                    new SearchParameters(values, call.caller()),
+                                                    body)))
                     .thenCompose(this::runFrom);
         }
 

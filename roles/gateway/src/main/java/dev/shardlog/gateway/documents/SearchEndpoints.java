@@ -1,8 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.query.messages.JsonReply;
-import dev.shardlog.runtime.Principal;
-import java.util.function.BiFunction;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -17,12 +14,14 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.Searching;
 import dev.shardlog.query.messages.Bugs;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.suggest.SuggestSteps;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Steps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,21 +80,40 @@ public final class SearchEndpoints {
                     admission.guarding(this::multiSearch),
                     SearchParameters.FOR_ANY_SEARCH.toArray(String[]::new));
         }
-        routes.addWithBody(READ, "GET,POST /{index}/_explain/{id}", admission.guarding(this::explain), SearchParameters.FOR_COUNT.toArray(String[]::new));
-new ScrollEndpoints(client).addTo(routes, admission);
+        routes.addWithBody(
+                READ,
+                "GET,POST /{index}/_explain/{id}",
+                admission.guarding(this::explain),
+                SearchParameters.FOR_COUNT.toArray(String[]::new));
+        new ScrollEndpoints(client).addTo(routes, admission);
     }
 
-    private CompletableFuture<Reply> search(ApiCall call) { return run(call, (parameters, body) -> {
-if (call.query().containsKey("scroll")) { return client.scrolling().start(call.indexes(), parameters, body); }
-return call.optional("index") == null ? client.pointsInTime().search(parameters, body) : searching.search(call.indexes(), parameters, body); }); }
+    private CompletableFuture<Reply> search(ApiCall call) {
+        return run(call, (parameters, body) -> {
+            if (call.query().containsKey("scroll")) {
+                return client.scrolling().start(call.indexes(), parameters, body);
+            }
+            return call.optional("index") == null
+                    ? client.pointsInTime().search(parameters, body)
+                    : searching.search(call.indexes(), parameters, body);
+        });
+    }
 
-private CompletableFuture<Reply> count(ApiCall call) { return run(call, (parameters, body) -> searching.count(call.indexes(), parameters, body)); }
+    private CompletableFuture<Reply> count(ApiCall call) {
+        return run(call, (parameters, body) -> searching.count(call.indexes(), parameters, body));
+    }
 
-private CompletableFuture<Reply> explain(ApiCall call) { return run(call, (parameters, body) -> client.explaining().explain(call.index(), call.variable("id"), parameters, body)); }
+    private CompletableFuture<Reply> explain(ApiCall call) {
+        return run(
+                call,
+                (parameters, body) -> client.explaining().explain(call.index(), call.variable("id"), parameters, body));
+    }
 
-private CompletableFuture<Reply> run(ApiCall call, BiFunction<SearchParameters, byte[], CompletableFuture<JsonReply>> search) {
-SearchParameters parameters = new SearchParameters(call.query(), call.caller());
-return Replies.of(client.lookups().before(call.caller(), call.body(), body -> search.apply(parameters, body))); }
+    private CompletableFuture<Reply> run(
+            ApiCall call, BiFunction<SearchParameters, byte[], CompletableFuture<JsonReply>> search) {
+        SearchParameters parameters = new SearchParameters(call.query(), call.caller());
+        return Replies.of(client.lookups().before(call.caller(), call.body(), body -> search.apply(parameters, body)));
+    }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
         long startNs = loop.nowNs();
@@ -181,7 +200,8 @@ return Replies.of(client.lookups().before(call.caller(), call.body(), body -> se
 
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */
     private final class Batch {
-        private final Principal caller; private final List<Item> items;
+        private final Principal caller;
+        private final List<Item> items;
         private final SearchMemory.Reservation memory;
         private final byte[][] answers;
 
@@ -193,7 +213,8 @@ return Replies.of(client.lookups().before(call.caller(), call.body(), body -> se
         private int started;
         private long bytes;
 
-        Batch(Principal caller, List<Item> items, SearchMemory.Reservation memory) { this.caller = caller;
+        Batch(Principal caller, List<Item> items, SearchMemory.Reservation memory) {
+            this.caller = caller;
             this.memory = memory;
             this.items = items;
             this.answers = new byte[items.size()][];
@@ -206,7 +227,11 @@ return Replies.of(client.lookups().before(call.caller(), call.body(), body -> se
             }
             int number = started++;
             Item item = items.get(number);
-            return client.lookups().before(caller, item.body(), body -> searching.search(item.indexes(), item.parameters(), body, suggesting))
+            return client.lookups()
+                    .before(
+                            caller,
+                            item.body(),
+                            body -> searching.search(item.indexes(), item.parameters(), body, suggesting))
                     .thenApply(reply -> {
                         reply.lagMillis().ifPresent(lagMillis::accumulate);
                         return withStatus(reply.json());

@@ -3,8 +3,10 @@ package dev.shardlog.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.query.EndedSearch;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Printable;
@@ -34,17 +36,23 @@ public final class RequestLog {
 
     private final class Kind {
         final String name;
+        final String words;
         int count;
 
         Kind(String name) {
+            this(name, name);
+        }
+
+        Kind(String name, String words) {
             this.name = name;
+            this.words = words;
         }
 
         boolean admitsLine() {
             if (count++ == 0) {
                 loop.schedule(Duration.ofSeconds(1), () -> {
                     if (count > LINES_PER_SECOND) {
-                        lines.accept((count - LINES_PER_SECOND) + " more requests were " + name + " in that second");
+                        lines.accept((count - LINES_PER_SECOND) + " more requests were " + words + " in that second");
                     }
                     count = 0;
                 });
@@ -57,6 +65,7 @@ public final class RequestLog {
     private final Consumer<String> lines;
     private final Kind slow = new Kind("slow");
     private final Kind refused = new Kind("refused");
+    private final Kind slowForIndex = new Kind("slowlog", "past an index's threshold");
 
     public RequestLog(Loop loop) {
         this(loop, LOG::warn);
@@ -105,6 +114,24 @@ public final class RequestLog {
             line.put("body", quoted(request.body()));
         }
         lines.accept(kind.name + " " + Printable.line(line.toString()));
+    }
+
+    /** Logs it for each of its indexes whose settings call it slow. */
+    public void note(EndedSearch search) {
+        for (Mapping index : search.indexes()) {
+            String level = search.slownessIn(index);
+            if (level != null && slowForIndex.admitsLine()) {
+                ObjectNode line = StrictJson.MAPPER
+                        .createObjectNode()
+                        .put("level", level)
+                        .put("index", index.name())
+                        .put("millis", TimeUnit.NANOSECONDS.toMillis(search.tookNs()))
+                        .put("token", search.token())
+                        .put("failed", search.failed())
+                        .put("body", quoted(search.body()));
+                lines.accept(slowForIndex.name + " " + Printable.line(line.toString()));
+            }
+        }
     }
 
     private static boolean asksToWait(HttpServer.Call request) {

@@ -39,6 +39,7 @@ public final class Metrics {
     private final Surveyor surveyor;
     private final PrometheusMeterRegistry requests = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Outcome, Timer> timers = new HashMap<>();
+    public final UsageMetrics usage = new UsageMetrics(requests);
 
     public Metrics(Loop loop, Surveyor surveyor) {
         this.loop = loop;
@@ -61,6 +62,7 @@ public final class Metrics {
     }
 
     public CompletableFuture<Reply> scrape(ApiCall call) {
+        usage.begin();
         return surveyor.survey()
                 .thenCompose(survey -> call.offload().run(() -> {
                     String text = cluster(Diagnosis.of(survey)) + requests.scrape();

@@ -151,6 +151,12 @@ public final class Searches {
                     if (plan != null && plan.timeoutMillis() != SearchPlan.NO_TIMEOUT) {
                         budget.limitTime(around.loop()::nowNs, plan.timeoutMillis());
                     }
+                    if (plan != null && plan.profile()) {
+                        budget.profile(new Budget.Profiling(
+                                around.loop()::nowNs,
+                                around.name(),
+                                asked.targets().getFirst().partition()));
+                    }
                     Search search = updated(asked.search(), budget);
                     return asked.drafts()
                             ? finder.draft(views, search, budget)

@@ -192,8 +192,16 @@ public final class Analyses {
                     "synonym",
                     "synonym_graph" -> 2;
             // Only one listed word of each length can start at a character.
-case "dictionary_decompounder" -> Json.flag(part, "only_longest_match", false) ? 2 : 1 + (double) Json.scalars("word_list", part.path("word_list")).stream().map(String::length).filter(length -> length <= Json.count(part, "max_subword_size", 15)).distinct().count();
-case "asciifolding" -> Json.flag(part, "preserve_original", false) ? 2 : 1;
+            case "dictionary_decompounder" ->
+                Json.flag(part, "only_longest_match", false)
+                        ? 2
+                        : 1
+                                + (double) Json.scalars("word_list", part.path("word_list")).stream()
+                                        .map(String::length)
+                                        .filter(length -> length <= Json.count(part, "max_subword_size", 15))
+                                        .distinct()
+                                        .count();
+            case "asciifolding" -> Json.flag(part, "preserve_original", false) ? 2 : 1;
             default -> 1;
         };
     }

@@ -1,21 +1,21 @@
 package dev.shardlog.documents.mapping;
 
-import dev.shardlog.documents.values.LinearPatterns;
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import com.google.re2j.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.re2j.Pattern;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.LinearPatterns;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,23 +31,32 @@ import tools.jackson.databind.node.ObjectNode;
 record DynamicTemplate(List<Predicate<String>> conditions, int states, Map<String, Map<String, Field>> byKind) {
     private static final int MOST = 256;
     private static final int MOST_STATES = 2048;
-private static final String STAND_IN = "template";
+    private static final String STAND_IN = "template";
     private static final String NAME = "{name}";
     private static final List<String> CONDITIONS = List.of("match", "unmatch", "path_match", "path_unmatch");
     private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
 
-    private enum Syntax { SIMPLE, REGEX }
+    private enum Syntax {
+        SIMPLE,
+        REGEX
+    }
 
-static List<DynamicTemplate> parseAll(JsonNode list) {
+    static List<DynamicTemplate> parseAll(JsonNode list) {
         if (list.size() > MOST || !(list.isArray() || list.isMissingNode())) {
             throw Failure.invalid("[dynamic_templates] must be a list of at most " + MOST);
         }
         List<DynamicTemplate> all = list.valueStream()
                 .map(named -> parse(Json.onlyMember("dynamic_templates", named).getValue()))
-                .toList(); if (statesOf(all) > MOST_STATES) { throw Failure.invalid("the regular expressions of [dynamic_templates] may have " + MOST_STATES + " characters together, once their repeats are written out"); }
-return all; }
+                .toList();
+        if (statesOf(all) > MOST_STATES) {
+            throw Failure.invalid("the regular expressions of [dynamic_templates] may have " + MOST_STATES
+                    + " characters together, once their repeats are written out");
+        }
+        return all;
+    }
 
-static int statesOf(List<DynamicTemplate> all) { return all.stream().mapToInt(DynamicTemplate::states).sum();
+    static int statesOf(List<DynamicTemplate> all) {
+        return all.stream().mapToInt(DynamicTemplate::states).sum();
     }
 
     private static DynamicTemplate parse(JsonNode json) {
@@ -63,14 +72,20 @@ static int statesOf(List<DynamicTemplate> all) { return all.stream().mapToInt(Dy
                 "mapping");
         boolean regular = Json.choice(json, "match_pattern", Syntax.SIMPLE) == Syntax.REGEX;
         Json.members("mapping", json.path("mapping"));
-List<Predicate<String>> conditions = new ArrayList<>(); int states = 0;
-for (String option : CONDITIONS.stream().filter(json::has).toList()) {
-String pattern = Json.scalar(option, json.get(option));
-if (pattern.length() > Mapping.MAX_PATH_CHARS) { throw Failure.invalid("a template's pattern may have at most " + Mapping.MAX_PATH_CHARS + " characters"); }
-Pattern compiled = regular ? LinearPatterns.compile(pattern, 0) : null;
-Predicate<String> fits = compiled == null ? text -> Names.matches(pattern, text) : compiled::matches;
-conditions.add(path -> fits.test(option.startsWith("path_") ? path : nameOf(path)) != option.endsWith("unmatch"));
-states += compiled == null ? 0 : compiled.programSize(); }
+        List<Predicate<String>> conditions = new ArrayList<>();
+        int states = 0;
+        for (String option : CONDITIONS.stream().filter(json::has).toList()) {
+            String pattern = Json.scalar(option, json.get(option));
+            if (pattern.length() > Mapping.MAX_PATH_CHARS) {
+                throw Failure.invalid(
+                        "a template's pattern may have at most " + Mapping.MAX_PATH_CHARS + " characters");
+            }
+            Pattern compiled = regular ? LinearPatterns.compile(pattern, 0) : null;
+            Predicate<String> fits = compiled == null ? text -> Names.matches(pattern, text) : compiled::matches;
+            conditions.add(
+                    path -> fits.test(option.startsWith("path_") ? path : nameOf(path)) != option.endsWith("unmatch"));
+            states += compiled == null ? 0 : compiled.programSize();
+        }
         String asked = json.has("match_mapping_type")
                 ? Json.scalar("match_mapping_type", json.get("match_mapping_type"))
                 : "*";
@@ -97,9 +112,12 @@ states += compiled == null ? 0 : compiled.programSize(); }
         if (byKind.isEmpty()) {
             throw requireNonNull(misfit);
         }
-        return new DynamicTemplate(conditions, states, byKind); }
+        return new DynamicTemplate(conditions, states, byKind);
+    }
 
-private static String nameOf(String path) { return path.substring(path.lastIndexOf('.') + 1); }
+    private static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('.') + 1);
+    }
 
     private static Map<String, Field> fieldsOf(String mapping, String usualType) {
         ObjectNode field = Json.object().put("type", usualType).setAll((ObjectNode)
@@ -116,7 +134,7 @@ private static String nameOf(String path) { return path.substring(path.lastIndex
     /** Null unless it is for this path, whose value would otherwise get the field {@code guess}. */
     @Nullable
     Map<String, Field> fieldsFor(String path, Field guess) {
-boolean fits = conditions.stream().allMatch(condition -> condition.test(path));
+        boolean fits = conditions.stream().allMatch(condition -> condition.test(path));
         Map<String, Field> fields = fits
                 ? byKind.get(
                         guess.type() == FieldType.TEXT ? "string" : guess.type().label())

@@ -23,12 +23,12 @@ public final class IndexDefinition {
 
     private static final int MOST_BYTES = 1 << 20;
 
-/** For the regular expressions of one call of {@link #shape}: a character against a state. A usual field takes a few hundred. */
-private static final long MOST_MATCHING_STEPS = 4_000_000;
+    /** For the regular expressions of one call of {@link #shape}: a character against a state. A usual field takes a few hundred. */
+    private static final long MOST_MATCHING_STEPS = 4_000_000;
 
     private static final int STATES_PER_WEIGHT = 4;
 
-private final ObjectNode settings;
+    private final ObjectNode settings;
     private final ObjectNode options;
     private final boolean copies;
     private final boolean nests;
@@ -40,6 +40,7 @@ private final ObjectNode settings;
     private final boolean detectsDates;
     private final boolean multiplies;
     private final boolean ignoresMalformed;
+    private final Map<String, String> slowSearches;
 
     /**
      * @param late see {@link FieldOptions#late}
@@ -75,6 +76,7 @@ private final ObjectNode settings;
         this.analyses = new Analyses(analysis.isMissingNode() ? Json.object() : analysis);
         this.templates = DynamicTemplate.parseAll(options.path("dynamic_templates"));
         this.ignoresMalformed = Json.flag(settings, "index.mapping.ignore_malformed", false);
+        this.slowSearches = IndexSettings.slowSearchesOf(settings);
         this.detectsDates = Json.flag(options, "date_detection", true);
         this.multiplies = copies || analyses.defined().stream().anyMatch(each -> each.growth() > 1);
     }
@@ -129,7 +131,8 @@ private final ObjectNode settings;
     /** How much it counts toward {@link Capacity#MAX_FIELDS}. */
     long weight() {
         return (stored.length + analyses.recipeChars()) / IndexHeader.BYTES_PER_WEIGHT
-                + templateFields().count() + DynamicTemplate.statesOf(templates) / STATES_PER_WEIGHT;
+                + templateFields().count()
+                + DynamicTemplate.statesOf(templates) / STATES_PER_WEIGHT;
     }
 
     ObjectNode settings() {
@@ -146,6 +149,11 @@ private final ObjectNode settings;
 
     boolean ignoresMalformed() {
         return ignoresMalformed;
+    }
+
+    /** The thresholds of its slow log as they were given, by level, the gravest first. */
+    public Map<String, String> slowSearches() {
+        return slowSearches;
     }
 
     boolean copies() {
@@ -171,17 +179,22 @@ private final ObjectNode settings;
     }
 
     /**
- * What {@code date_detection} and the templates make of the fields that a document's values suggest. If regular expressions make that
- * slow, it gives only the first fields. The write then waits for those, and gets the rest in later turns.
- */
+     * What {@code date_detection} and the templates make of the fields that a document's values suggest. If regular expressions make that
+     * slow, it gives only the first fields. The write then waits for those, and gets the rest in later turns.
+     */
     Map<String, Field> shape(Map<String, Field> guesses, Set<String> mapped) {
         if (templates.isEmpty() && detectsDates) {
             return guesses;
         }
         Map<String, Field> shaped = new LinkedHashMap<>();
-        int states = DynamicTemplate.statesOf(templates); long steps = 0;
-for (Map.Entry<String, Field> each : guesses.entrySet()) { if (steps > MOST_MATCHING_STEPS) { break; }
-String path = each.getKey(); Field guess = each.getValue();
+        int states = DynamicTemplate.statesOf(templates);
+        long steps = 0;
+        for (Map.Entry<String, Field> each : guesses.entrySet()) {
+            if (steps > MOST_MATCHING_STEPS) {
+                break;
+            }
+            String path = each.getKey();
+            Field guess = each.getValue();
             String parent = Mapping.parentOf(path);
             Field around = shaped.get(parent);
             boolean hasPlace = around == null
@@ -190,7 +203,8 @@ String path = each.getKey(); Field guess = each.getValue();
             if (mapped.contains(path)) {
                 shaped.put(path, guess);
             } else if (hasPlace && !shaped.containsKey(path)) {
-                steps += (long) states * path.length(); Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
+                steps += (long) states * path.length();
+                Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
                 templates.stream()
                         .flatMap(template -> Stream.ofNullable(template.fieldsFor(path, usual)))
                         .findFirst()
@@ -199,6 +213,9 @@ String path = each.getKey(); Field guess = each.getValue();
                             if (shaped.size() < Mapping.MAX_FIELDS) {
                                 shaped.put(path + rest, field);
                             }
-                        }); } } return shaped;
+                        });
+            }
+        }
+        return shaped;
     }
 }

@@ -4,7 +4,10 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -68,6 +71,17 @@ public final class IndexSettings {
             texts.forEach(list::add);
             all.put(PREFIX + name, value.isArray() ? list : list.get(0));
         }
+    }
+
+    static Map<String, String> slowSearchesOf(ObjectNode flat) {
+        Map<String, String> thresholds = new LinkedHashMap<>();
+        for (String level : List.of("warn", "info", "debug", "trace")) {
+            JsonNode given = flat.path(PREFIX + "search.slowlog.threshold.query." + level);
+            if (given.isString()) {
+                thresholds.put(level, given.asString());
+            }
+        }
+        return thresholds.isEmpty() ? Map.of() : Collections.unmodifiableMap(thresholds);
     }
 
     /** With an object for each part of a key. */

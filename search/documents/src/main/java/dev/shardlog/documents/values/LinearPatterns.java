@@ -1,10 +1,11 @@
 package dev.shardlog.documents.values;
 
-import dev.shardlog.runtime.Failure;
-import java.util.Locale;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.shardlog.runtime.Failure;
+import java.util.Locale;
+
 /**
  * Compiles the regular expressions of settings and mappings. Java's own engine can take exponential time, and overflows the stack at a
  * depth that differs between replicas, so RE2 runs these. It has no lookaround and no back references.
@@ -17,16 +18,23 @@ public final class LinearPatterns {
     private static final Pattern CLASS_SYNTAX = Pattern.compile(
             "(?s)\\\\[pP]\\{(Alpha|Alnum|Digit|Punct|Space|Lower|Upper|ASCII|Blank|Cntrl)\\}|\\\\.|&&|.");
 
+    private LinearPatterns() {}
 
-private LinearPatterns() {}
-
-public static Pattern compile(String source, int flags) {
-if (source.length() > MOST_CHARS || repeatsIn(source) > MOST_REPEATS) { throw tooLarge(); }
-Pattern pattern;
-try { pattern = Pattern.compile(inSyntaxOfRe2(source), flags); } catch (PatternSyntaxException refused) {
-throw Failure.invalid("the pattern [" + source + "] is not supported: " + refused.getDescription()); }
-if (pattern.programSize() > MOST_STATES) { throw tooLarge(); }
-return pattern; }
+    public static Pattern compile(String source, int flags) {
+        if (source.length() > MOST_CHARS || repeatsIn(source) > MOST_REPEATS) {
+            throw tooLarge();
+        }
+        Pattern pattern;
+        try {
+            pattern = Pattern.compile(inSyntaxOfRe2(source), flags);
+        } catch (PatternSyntaxException refused) {
+            throw Failure.invalid("the pattern [" + source + "] is not supported: " + refused.getDescription());
+        }
+        if (pattern.programSize() > MOST_STATES) {
+            throw tooLarge();
+        }
+        return pattern;
+    }
 
     public static Failure tooLarge() {
         return Failure.invalid("a pattern or its replacement may have " + MOST_CHARS
@@ -62,5 +70,4 @@ return pattern; }
         }
         return out.toString();
     }
-
 }

@@ -58,7 +58,8 @@ final class ChainAnalyzer extends Analyzer implements Accountable {
                 all.addAll(steps);
                 if (part.type().equals("asciifolding")) {
                     forRules.add(new Step<>(ASCIIFoldingFilter::new, true));
-                } else if (!part.type().matches("synonym.*|word_delimiter.*|.*gram|shingle|keyword_repeat|.*decompounder")) {
+                } else if (!part.type()
+                        .matches("synonym.*|word_delimiter.*|.*gram|shingle|keyword_repeat|.*decompounder")) {
                     forRules.addAll(steps);
                 }
             }

@@ -1,13 +1,14 @@
 package dev.shardlog.index.analysis;
 
-import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.compound.DictionaryCompoundWordTokenFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+
 /** The {@code dictionary_decompounder} filter. Lucene's tries every stretch of a word, and holds all that it finds, so each word is paid for first. */
 final class Compounds extends TokenFilter {
     private static final int LONGEST_PART = 64;
@@ -16,8 +17,10 @@ final class Compounds extends TokenFilter {
     private static final int CHARS_PER_STEP = 16;
 
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-    private final TypeAttribute type = addAttribute(TypeAttribute.class); private final int shortest;
-    private final int longest; private String typeOfWord = TypeAttribute.DEFAULT_TYPE;
+    private final TypeAttribute type = addAttribute(TypeAttribute.class);
+    private final int shortest;
+    private final int longest;
+    private String typeOfWord = TypeAttribute.DEFAULT_TYPE;
 
     private Compounds(TokenStream input, int shortest, int longest) {
         super(input);
@@ -31,20 +34,34 @@ final class Compounds extends TokenFilter {
         int shortest = part.count("min_subword_size", 2);
         int longest = part.count("max_subword_size", 15, LONGEST_PART);
         boolean onlyLongest = part.flag("only_longest_match", false);
-        return in -> { Compounds whole = new Compounds(in, shortest, longest);
-return whole.new Typed(new DictionaryCompoundWordTokenFilter(whole, words, shortestWord, shortest, longest, onlyLongest)); }; }
+        return in -> {
+            Compounds whole = new Compounds(in, shortest, longest);
+            return whole.new Typed(new DictionaryCompoundWordTokenFilter(
+                    whole, words, shortestWord, shortest, longest, onlyLongest));
+        };
+    }
 
-/** As in OpenSearch, the parts have the type of their word. */
-private final class Typed extends TokenFilter { Typed(TokenStream parts) { super(parts); }
+    /** As in OpenSearch, the parts have the type of their word. */
+    private final class Typed extends TokenFilter {
+        Typed(TokenStream parts) {
+            super(parts);
+        }
 
-@Override public boolean incrementToken() throws IOException { boolean found = input.incrementToken(); type.setType(typeOfWord); return found; } }
+        @Override
+        public boolean incrementToken() throws IOException {
+            boolean found = input.incrementToken();
+            type.setType(typeOfWord);
+            return found;
+        }
+    }
 
     @Override
     public boolean incrementToken() throws IOException {
         if (!input.incrementToken()) {
             return false;
         }
-        typeOfWord = type.type(); long chars = term.length();
+        typeOfWord = type.type();
+        long chars = term.length();
         long most = Math.min(chars, longest);
         WorkMeter.ofThread().spend(chars * Math.max(1, most - shortest + 1) * (1 + most / 2 + chars / CHARS_PER_STEP));
         return true;

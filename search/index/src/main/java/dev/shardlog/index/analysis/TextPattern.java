@@ -1,11 +1,10 @@
 package dev.shardlog.index.analysis;
 
-import dev.shardlog.documents.values.LinearPatterns;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
+import dev.shardlog.documents.values.LinearPatterns;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,10 @@ final class TextPattern {
     private final List<Piece> replacement = new ArrayList<>();
 
     TextPattern(Part part, String source) {
-if (part.text("replacement", "").length() > LinearPatterns.MOST_CHARS) { throw LinearPatterns.tooLarge(); }
-this.pattern = LinearPatterns.compile(source, flagsOf(part));
+        if (part.text("replacement", "").length() > LinearPatterns.MOST_CHARS) {
+            throw LinearPatterns.tooLarge();
+        }
+        this.pattern = LinearPatterns.compile(source, flagsOf(part));
         for (Matcher piece = PIECE.matcher(part.text("replacement", "")); piece.find(); ) {
             String text = piece.group(2) != null ? piece.group(2) : piece.group(3);
             replacement.add(text != null ? new Piece(-1, text) : new Piece(group(String.valueOf(piece.group(1))), ""));

@@ -126,7 +126,7 @@ final class TokenFilters {
                 yield in -> new Respelled(in, word -> pattern.replace(word, all, (textEnd, resultEnd) -> {}));
             }
             case "dictionary_decompounder" -> Compounds.of(part);
-case "stemmer" -> Stemmers.named(part.text("language", part.text("name", "porter")));
+            case "stemmer" -> Stemmers.named(part.text("language", part.text("name", "porter")));
             case "snowball" -> Stemmers.snowball(part.text("language", part.text("name", "English")));
             case "stemmer_override" -> Stemmers.overriding(part);
             case "word_delimiter", "word_delimiter_graph" -> WordDelimiters.of(part);

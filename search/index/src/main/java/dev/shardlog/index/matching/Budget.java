@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one search may use on one indexer. Any thread may call. */
 public final class Budget {
@@ -46,6 +47,10 @@ public final class Budget {
     private long detailSteps;
     private BooleanSupplier late = () -> false;
     private volatile boolean timedOut;
+    private @Nullable Profiling profiling;
+
+    /** @param partition the first of those that are searched together */
+    public record Profiling(LongSupplier nowNs, String indexer, int partition) {}
 
     public Budget(SearchMemory.Reservation memory, long mostAnswerBytes) {
         this.memory = memory;
@@ -56,6 +61,15 @@ public final class Budget {
     public void limitTime(LongSupplier nowNs, long millis) {
         long startNs = nowNs.getAsLong();
         late = () -> TimeUnit.NANOSECONDS.toMillis(nowNs.getAsLong() - startNs) >= millis;
+    }
+
+    /** Call before the search begins, if it asks for a {@code profile}. */
+    public void profile(Profiling asked) {
+        profiling = asked;
+    }
+
+    public @Nullable Profiling profiling() {
+        return profiling;
     }
 
     /** If it is, the caller leaves out what it was about to do, and the answer says so. */

@@ -1,12 +1,12 @@
 package dev.shardlog.index.queries;
 
-import dev.shardlog.query.model.Statistics;
-import dev.shardlog.query.queries.ScoreFunction;
 import dev.shardlog.index.functions.FunctionClause;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Window;
+import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.ScoreFunction;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,9 +20,13 @@ final class FunctionTranslator {
             return translator.translate(asked.query(), false);
         }
         if (asked.lacksPivot() && asked.functions().getFirst().function() instanceof ScoreFunction.RankCurve curve) {
-Statistics.Size codes = translator.vocabulary().sumOf(translator.scoped(curve.column().path()));
-return translate(translator, FunctionScore.ofValues(curve.column().path(), curve.withPivotOf(codes)), scored); }
-Map<Integer, Clause> filters = new HashMap<>();
+            Statistics.Size codes = translator
+                    .vocabulary()
+                    .sumOf(translator.scoped(curve.column().path()));
+            return translate(
+                    translator, FunctionScore.ofValues(curve.column().path(), curve.withPivotOf(codes)), scored);
+        }
+        Map<Integer, Clause> filters = new HashMap<>();
         for (int place = 0; place < asked.functions().size(); place++) {
             Query filter = asked.functions().get(place).filter();
             if (filter != null) {

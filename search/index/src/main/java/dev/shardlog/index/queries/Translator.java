@@ -57,6 +57,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the queries for one index into clauses. Fields are scoped to their index, so they find nothing of another. */
 public final class Translator {
@@ -82,6 +83,7 @@ public final class Translator {
     private double growth = 1;
     private int words;
     private int fuzzyWords;
+    private @Nullable Profile profile;
 
     public Translator(String index, Vocabulary vocabulary, Budget budget, int largestSegment) {
         this.budget = budget;
@@ -99,7 +101,16 @@ public final class Translator {
         return new TermClause(new Term(Schema.INDEX, index), null);
     }
 
+    /** Has it time what it translates from now on. */
+    public void profileInto(Profile timings) {
+        profile = timings;
+    }
+
     public Clause translate(Query query, boolean scored) throws IOException {
+        return profile == null ? clauseOf(query, scored) : profile.timing(query, () -> clauseOf(query, scored));
+    }
+
+    private Clause clauseOf(Query query, boolean scored) throws IOException {
         return switch (query) {
             case Bool bool -> BoolTranslator.translate(this, bool, scored);
             // Lucene takes this for a constant_score, so the 0 does not count toward a min_score within.

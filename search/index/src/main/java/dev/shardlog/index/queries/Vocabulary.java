@@ -26,9 +26,9 @@ public interface Vocabulary {
     long words(String field);
 
     /** How many numbers a column has, and their sum. */
-Statistics.Size sumOf(String field) throws IOException;
+    Statistics.Size sumOf(String field) throws IOException;
 
-/** The factor that makes a term score as if this many documents had it. */
+    /** The factor that makes a term score as if this many documents had it. */
     float reweigh(Term term, long frequency);
 
     /** What scores a term, or the terms of a phrase. Null if nothing will be scored. */

@@ -6,6 +6,7 @@ import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
+
 /** Adds up the numbers that the live documents of a segment have in a column. */
 final class ColumnSums {
     private ColumnSums() {}
@@ -16,7 +17,9 @@ final class ColumnSums {
         Window window = new Window();
         long[] countAndSum = new long[2];
         for (int base = 0; base < segment.maxDoc(); base = window.end()) {
-            window.reset(base, (int) Math.min((long) base + Window.MOST_DOCS, segment.maxDoc())).fill().retain(segment.leaf().live());
+            window.reset(base, (int) Math.min((long) base + Window.MOST_DOCS, segment.maxDoc()))
+                    .fill()
+                    .retain(segment.leaf().live());
             column.read(window.docs(), window.size(), batch -> {
                 long sum = 0;
                 for (int i = 0; i < batch.size; i++) {

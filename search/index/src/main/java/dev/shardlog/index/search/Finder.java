@@ -1,5 +1,7 @@
 package dev.shardlog.index.search;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.aggregations.Aggregator;
 import dev.shardlog.index.aggregations.TermDictionaries;
@@ -9,8 +11,10 @@ import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
 import dev.shardlog.index.matching.SegmentWorkers;
+import dev.shardlog.index.queries.Profile;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Statistics;
@@ -82,7 +86,11 @@ public final class Finder {
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
-            parts.add(aggregate(segments, search, parts.size(), translator, hits.find(scope, translator), budget));
+            parts.add(
+                    budget.profiling() == null
+                            ? aggregate(
+                                    segments, search, parts.size(), translator, hits.find(scope, translator), budget)
+                            : profiled(segments, search, parts.size(), translator, hits, budget));
             budget.endIndex();
         }
         return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut(), null, scoring.expansions());
@@ -135,6 +143,30 @@ public final class Finder {
                                 found.matches())
                         .run(search.aggregations());
         return new IndexerMessages.Part(scope, found.total(), found.exact(), found.bestScore(), found.best(), partials);
+    }
+
+    /** Each aggregation runs by itself, so that it has a time of its own. */
+    private IndexerMessages.Part profiled(
+            List<SearchedSegment> segments,
+            Search search,
+            int place,
+            Translator translator,
+            HitFinder hits,
+            Budget budget)
+            throws IOException {
+        Search.Scope scope = search.scopes().get(place);
+        Profile profile = new Profile(requireNonNull(budget.profiling()), scope.index(), budget);
+        translator.profileInto(profile);
+        HitFinder.Found found = profile.hits(() -> hits.find(scope, translator));
+        List<Partial> partials = new ArrayList<>();
+        for (Aggregation each : search.aggregations()) {
+            partials.addAll(profile.aggregation(
+                    each,
+                    () -> aggregate(segments, search.withAggregations(List.of(each)), place, translator, found, budget)
+                            .aggregations()));
+        }
+        return new IndexerMessages.Part(
+                place, found.total(), found.exact(), found.bestScore(), found.best(), partials, profile.write());
     }
 
     private static int largestOf(List<SearchedSegment> segments) {

@@ -114,9 +114,12 @@ final class Scoring implements Vocabulary {
         return sizeOf(field).words();
     }
 
-    @Override public Statistics.Size sumOf(String field) throws IOException { return since == null || statistics.sizes().containsKey(field) ? statistics.size(field) : since.sumOf(field); }
+    @Override
+    public Statistics.Size sumOf(String field) throws IOException {
+        return since == null || statistics.sizes().containsKey(field) ? statistics.size(field) : since.sumOf(field);
+    }
 
-/** A BM25 score is proportional to the term's rarity. */
+    /** A BM25 score is proportional to the term's rarity. */
     @Override
     public float reweigh(Term term, long frequency) {
         reweighed = true;

@@ -113,13 +113,19 @@ final class TermCounter implements Vocabulary {
         }
     }
 
-    @Override public Statistics.Size sumOf(String field) throws IOException {
-if (!found.sizes().containsKey(field)) { Statistics.Size sum = new Statistics.Size(0, 0);
-for (SearchedSegment segment : segments) { sum = segment.mayHave(field) ? sum.plus(ColumnSums.of(segment, field, budget)) : sum; }
-found.sizes().put(field, sum); }
-return found.size(field); }
+    @Override
+    public Statistics.Size sumOf(String field) throws IOException {
+        if (!found.sizes().containsKey(field)) {
+            Statistics.Size sum = new Statistics.Size(0, 0);
+            for (SearchedSegment segment : segments) {
+                sum = segment.mayHave(field) ? sum.plus(ColumnSums.of(segment, field, budget)) : sum;
+            }
+            found.sizes().put(field, sum);
+        }
+        return found.size(field);
+    }
 
-@Override
+    @Override
     public long words(String field) {
         return 0;
     }

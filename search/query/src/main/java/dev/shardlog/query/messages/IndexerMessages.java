@@ -222,12 +222,29 @@ public final class IndexerMessages {
      * What was found in one index.
      *
      * @param scope its place in {@link Search#scopes}
+     * @param profile JSON, if the search asks for it
      * @param exact false if {@code total} is only a lower bound
      * @param bestScore of any match, if the search tracks scores or goes by them
      * @param best the best first, with ties in their {@link dev.shardlog.query.model.TieOrder}
      */
     public record Part(
-            int scope, long total, boolean exact, float bestScore, List<SearchHit> best, List<Partial> aggregations) {
+            int scope,
+            long total,
+            boolean exact,
+            float bestScore,
+            List<SearchHit> best,
+            List<Partial> aggregations,
+            @Nullable String profile) {
+        public Part(
+                int scope,
+                long total,
+                boolean exact,
+                float bestScore,
+                List<SearchHit> best,
+                List<Partial> aggregations) {
+            this(scope, total, exact, bestScore, best, aggregations, null);
+        }
+
         public Part with(int place, SearchHit hit) {
             List<SearchHit> changed = new ArrayList<>(best);
             changed.set(place, hit);
@@ -235,7 +252,7 @@ public final class IndexerMessages {
         }
 
         public Part withHits(List<SearchHit> hits) {
-            return new Part(scope, total, exact, bestScore, hits, aggregations);
+            return new Part(scope, total, exact, bestScore, hits, aggregations, profile);
         }
     }
 

@@ -10,6 +10,10 @@ public final class TimeSpan {
 
     private TimeSpan() {}
 
+    public static boolean isOne(String text) {
+        return text.equals("0") || SPAN.matcher(text).matches();
+    }
+
     public static long millis(String what, String text) {
         java.util.regex.Matcher parts = SPAN.matcher(text.equals("0") ? "0s" : text);
         if (!parts.matches()) {

@@ -76,6 +76,10 @@ public record Search(
         return new Search(scopes, Paging.COUNT, FetchOptions.IDS, List.of(), null);
     }
 
+    public boolean isProfiled() {
+        return plan != null && plan.profile();
+    }
+
     public boolean hasDetails() {
         for (Scope scope : scopes) {
             if (!scope.details().isEmpty()) {

@@ -34,9 +34,16 @@ import tools.jackson.databind.node.ObjectNode;
  * @param nowMillis what its date math starts from
  * @param unread whether it has a {@link QueryString} or needs an analyser, so that every indexer parses it again
  * @param timeoutMillis how long each indexer may look for matches
+ * @param profile whether each tells how long its parts took
  */
 public record SearchPlan(
-        long[] versions, byte[] queries, List<String> columns, long nowMillis, boolean unread, long timeoutMillis) {
+        long[] versions,
+        byte[] queries,
+        List<String> columns,
+        long nowMillis,
+        boolean unread,
+        long timeoutMillis,
+        boolean profile) {
     /** The kind of the refusal of a search whose sorts or aggregations are outdated. */
     public static final Failure.Kind OUTDATED = Failure.Kind.CONFLICT;
 

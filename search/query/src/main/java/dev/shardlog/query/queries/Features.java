@@ -88,8 +88,10 @@ final class Features {
             case LINEAR -> new String[0];
         };
         Json.allow(name, options, needed);
-        if (shape == ScoreFunction.RankCurve.Shape.SATURATION && !options.hasNonNull("pivot")) { return new ScoreFunction.RankCurve(column, shape, 0, 1); }
-float[] numbers = {1, 1};
+        if (shape == ScoreFunction.RankCurve.Shape.SATURATION && !options.hasNonNull("pivot")) {
+            return new ScoreFunction.RankCurve(column, shape, 0, 1);
+        }
+        float[] numbers = {1, 1};
         for (int i = 0; i < needed.length; i++) {
             numbers[i] = FunctionScore.factorOf(options, needed[i], 0);
             if (numbers[i] == 0 || (shape == ScoreFunction.RankCurve.Shape.LOG && numbers[i] < 1)) {

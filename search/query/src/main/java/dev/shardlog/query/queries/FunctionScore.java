@@ -98,9 +98,17 @@ public record FunctionScore(
     }
 
     /** Finds whatever has a value in a field, and scores it by a function alone. */
-public static FunctionScore ofValues(String path, ScoreFunction function) { return new FunctionScore(new Exists(path), List.of(new Weighted(null, function, 1)), ScoreMode.FIRST, BoostMode.MULTIPLY, Float.MAX_VALUE, 0); }
+    public static FunctionScore ofValues(String path, ScoreFunction function) {
+        return new FunctionScore(
+                new Exists(path),
+                List.of(new Weighted(null, function, 1)),
+                ScoreMode.FIRST,
+                BoostMode.MULTIPLY,
+                Float.MAX_VALUE,
+                0);
+    }
 
-/** The matches of a query that score this much. */
+    /** The matches of a query that score this much. */
     public static Query atLeast(Query query, float minScore) {
         return new FunctionScore(query, List.of(), ScoreMode.FIRST, BoostMode.MULTIPLY, 1, minScore);
     }
@@ -127,9 +135,13 @@ public static FunctionScore ofValues(String path, ScoreFunction function) { retu
     }
 
     /** Whether it is a {@code rank_feature} that {@link ScoreFunction.RankCurve#lacksPivot}. Such a function is the only one. */
-public boolean lacksPivot() { return !functions.isEmpty() && functions.getFirst().function() instanceof ScoreFunction.RankCurve curve && curve.lacksPivot(); }
+    public boolean lacksPivot() {
+        return !functions.isEmpty()
+                && functions.getFirst().function() instanceof ScoreFunction.RankCurve curve
+                && curve.lacksPivot();
+    }
 
-static float factorOf(JsonNode json, String name, float otherwise) {
+    static float factorOf(JsonNode json, String name, float otherwise) {
         float factor = (float) Json.number(json, name, otherwise);
         if (factor < 0 || Float.isInfinite(factor)) {
             throw Failure.invalid("[" + name + "] must be a finite number from 0 up");
@@ -139,7 +151,8 @@ static float factorOf(JsonNode json, String name, float otherwise) {
 
     @Override
     public boolean needsStatistics(boolean scored) {
-        return query.needsStatistics(scored || minScore > 0) || (scored && lacksPivot())
+        return query.needsStatistics(scored || minScore > 0)
+                || (scored && lacksPivot())
                 || functions.stream()
                         .anyMatch(each -> each.filter() != null && each.filter().needsStatistics(false));
     }

@@ -1,6 +1,5 @@
 package dev.shardlog.query.queries;
 
-import dev.shardlog.query.model.Statistics;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
@@ -11,6 +10,7 @@ import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.model.Distances;
 import dev.shardlog.query.model.Origins;
 import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
@@ -176,12 +176,22 @@ public sealed interface ScoreFunction {
             LINEAR
         }
 
-        public boolean lacksPivot() { return pivot == 0; }
+        public boolean lacksPivot() {
+            return pivot == 0;
+        }
 
-/** The mean of the codes stands for about the geometric mean of the values, which Lucene takes. */
-public RankCurve withPivotOf(Statistics.Size codes) { return new RankCurve(column, shape, codes.documents() == 0 ? 1 : RankFeature.valueOf((long) (float) ((double) codes.words() / codes.documents())), exponent); }
+        /** The mean of the codes stands for about the geometric mean of the values, which Lucene takes. */
+        public RankCurve withPivotOf(Statistics.Size codes) {
+            return new RankCurve(
+                    column,
+                    shape,
+                    codes.documents() == 0
+                            ? 1
+                            : RankFeature.valueOf((long) (float) ((double) codes.words() / codes.documents())),
+                    exponent);
+        }
 
-/** It never falls as the {@linkplain RankFeature#code code} rises. */
+        /** It never falls as the {@linkplain RankFeature#code code} rises. */
         public double of(long code) {
             float value = RankFeature.valueOf(code);
             return switch (shape) {

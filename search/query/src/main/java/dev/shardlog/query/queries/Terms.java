@@ -22,7 +22,8 @@ public record Terms(String path, Access access, List<String> terms) implements Q
         }
         Map.Entry<String, JsonNode> clause = Json.onlyMember("terms", rest);
         if (!clause.getValue().isArray()) {
-            throw Failure.invalid("[terms] needs an array of values, or outside a [wrapper] the [index], [id] and [path] of a document that has them");
+            throw Failure.invalid(
+                    "[terms] needs an array of values, or outside a [wrapper] the [index], [id] and [path] of a document that has them");
         }
         if (clause.getKey().equals(OF_INDEXES)) {
             return Json.scalars("_index", clause.getValue())

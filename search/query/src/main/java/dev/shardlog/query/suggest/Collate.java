@@ -1,16 +1,18 @@
 package dev.shardlog.query.suggest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import java.util.HashMap;
 import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import tools.jackson.core.io.JsonStringEncoder;
-import tools.jackson.databind.JsonNode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.JsonNode;
+
 /**
  * The {@code collate} of a phrase suggestion: a query that tells whether a correction has hits.
  *
@@ -28,13 +30,18 @@ public record Collate(String template, Map<String, String> parameters, boolean p
         Json.allow("query", script, "source", "inline", "lang", "options");
         Unsupported.unlessDefault(script, "lang", "mustache");
         JsonNode source = script.has("inline") ? script.get("inline") : script.path("source");
-        String template = source.isObject() ? new String(Json.writeAsSpelled(source), UTF_8) : Json.scalar("source", source);
-        if (template.length() > MOST_CHARS || VARIABLE.matcher(template).replaceAll("").contains("{{") || template.contains("{{{")) {
-            throw Failure.invalid("[collate] takes a template of " + MOST_CHARS + " characters, with only plain variables such as {{suggestion}}");
+        String template =
+                source.isObject() ? new String(Json.writeAsSpelled(source), UTF_8) : Json.scalar("source", source);
+        if (template.length() > MOST_CHARS
+                || VARIABLE.matcher(template).replaceAll("").contains("{{")
+                || template.contains("{{{")) {
+            throw Failure.invalid("[collate] takes a template of " + MOST_CHARS
+                    + " characters, with only plain variables such as {{suggestion}}");
         }
         Map<String, String> parameters = new HashMap<>();
         if (json.has("params")) {
-            Json.members("params", json.get("params")).forEach(each -> parameters.put(each.getKey(), Json.scalar("params", each.getValue())));
+            Json.members("params", json.get("params"))
+                    .forEach(each -> parameters.put(each.getKey(), Json.scalar("params", each.getValue())));
         }
         return new Collate(template, parameters, Json.flag(json, "prune", false), size);
     }
@@ -44,12 +51,18 @@ public record Collate(String template, Map<String, String> parameters, boolean p
         int copied = 0;
         for (Matcher variable = VARIABLE.matcher(template); variable.find(); copied = variable.end()) {
             json.append(template, copied, variable.start());
-            JsonStringEncoder.getInstance().quoteAsString(variable.group(1).equals("suggestion") ? correction : parameters.getOrDefault(variable.group(1), ""), json);
+            JsonStringEncoder.getInstance()
+                    .quoteAsString(
+                            variable.group(1).equals("suggestion")
+                                    ? correction
+                                    : parameters.getOrDefault(variable.group(1), ""),
+                            json);
             if (json.length() > MOST_CHARS) {
                 throw Failure.invalid("the query of a [collate] may have " + MOST_CHARS + " characters");
             }
         }
-        byte[] query = json.append(template, copied, template.length()).toString().getBytes(UTF_8);
+        byte[] query =
+                json.append(template, copied, template.length()).toString().getBytes(UTF_8);
         memory.add(SearchMemory.parsedBytes(query));
         return Json.read(query);
     }

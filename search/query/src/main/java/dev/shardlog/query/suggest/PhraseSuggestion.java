@@ -1,6 +1,5 @@
 package dev.shardlog.query.suggest;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.model.SearchMemory;
@@ -18,6 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,7 +40,9 @@ record PhraseSuggestion(
         float confidence,
         float trust,
         int tokenLimit,
-        List<String> tags, @Nullable Collate collate) implements Suggestion {
+        List<String> tags,
+        @Nullable Collate collate)
+        implements Suggestion {
     private static final int MAX_SIZE = 100;
     private static final int MAX_GENERATORS = 8;
     private static final int MAX_TERMS = 10_000;
@@ -73,7 +75,9 @@ record PhraseSuggestion(
                 "token_limit",
                 "force_unigrams",
                 "direct_generator",
-                "smoothing", "highlight", "collate");
+                "smoothing",
+                "highlight",
+                "collate");
         Unsupported.unlessDefault(options, "force_unigrams", "true");
         List<JsonNode> generators = Json.elements(options.path("direct_generator"));
         generators.forEach(each -> Json.allow("direct_generator", each, Speller.OPTIONS.toArray(String[]::new)));
@@ -82,8 +86,11 @@ record PhraseSuggestion(
             throw Failure.invalid("[phrase] takes a [size] from 1 to " + MAX_SIZE + ", and at most " + MAX_GENERATORS
                     + " generators");
         }
-        Suggestions.checkShardSize(options, size); int tried = options.has("collate") ? Json.count(options, "shard_size", Math.max(size, USUAL_SIZE)) : size;
-if (tried > MAX_SIZE) { throw Failure.invalid("[collate] takes a [shard_size] of at most " + MAX_SIZE); }
+        Suggestions.checkShardSize(options, size);
+        int tried = options.has("collate") ? Json.count(options, "shard_size", Math.max(size, USUAL_SIZE)) : size;
+        if (tried > MAX_SIZE) {
+            throw Failure.invalid("[collate] takes a [shard_size] of at most " + MAX_SIZE);
+        }
         List<String> tags = List.of();
         if (options.has("highlight")) {
             Json.allow("highlight", options.get("highlight"), "pre_tag", "post_tag");
@@ -95,12 +102,15 @@ if (tried > MAX_SIZE) { throw Failure.invalid("[collate] takes a [shard_size] of
                 generators.isEmpty()
                         ? List.of(Speller.parse(Json.object().set("field", options.path("field"))))
                         : generators.stream().map(Speller::parse).toList(),
-                LanguageModel.parse(options), tried,
+                LanguageModel.parse(options),
+                tried,
                 Json.count(options, "gram_size", 0),
                 (float) Json.number(options, "max_errors", 0.5),
                 (float) Json.number(options, "confidence", 1),
                 (float) Json.number(options, "real_word_error_likelihood", 0.95),
-                Json.count(options, "token_limit", 10), tags, options.has("collate") ? Collate.parse(options.get("collate"), size) : null);
+                Json.count(options, "token_limit", 10),
+                tags,
+                options.has("collate") ? Collate.parse(options.get("collate"), size) : null);
     }
 
     /** For each place, the word as typed and then its other spellings. */

@@ -1,6 +1,5 @@
 package dev.shardlog.query.suggest;
 
-import java.util.LinkedHashMap;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
@@ -10,6 +9,7 @@ import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,7 +26,11 @@ public final class Suggestions {
     private static final int MAX_TEXT_CHARS = 1000;
 
     /** @param lookups one for each index */
-    private record Named(String name, String kind, Suggestion suggestion, List<Lookup> lookups) { String key(boolean typed) { return (typed ? kind + "#" : "") + name; } }
+    private record Named(String name, String kind, Suggestion suggestion, List<Lookup> lookups) {
+        String key(boolean typed) {
+            return (typed ? kind + "#" : "") + name;
+        }
+    }
 
     private final List<Named> all = new ArrayList<>();
 
@@ -96,11 +100,17 @@ public final class Suggestions {
     }
 
     /** By the names that their suggestions have in the answer. */
-public Map<String, Collate> collates(boolean typedKeys) { Map<String, Collate> collates = new LinkedHashMap<>();
-for (Named named : all) { if (named.suggestion() instanceof PhraseSuggestion phrase && phrase.collate() != null) { collates.put(named.key(typedKeys), phrase.collate()); } }
-return collates; }
+    public Map<String, Collate> collates(boolean typedKeys) {
+        Map<String, Collate> collates = new LinkedHashMap<>();
+        for (Named named : all) {
+            if (named.suggestion() instanceof PhraseSuggestion phrase && phrase.collate() != null) {
+                collates.put(named.key(typedKeys), phrase.collate());
+            }
+        }
+        return collates;
+    }
 
-public List<Lookup> firstLookups() {
+    public List<Lookup> firstLookups() {
         return all.stream().flatMap(named -> named.lookups().stream()).toList();
     }
 

@@ -71,7 +71,7 @@ class PairsDifferentialTest {
             List<JsonNode> values = field.get("values").valueStream().toList();
             int first = random.nextInt(values.size());
             // OpenSearch's [fields] leaves out all the values of a field if one is malformed.
-            boolean mayBeSeveral = !field.get("mapping").has("ignore_malformed");
+            boolean mayBeSeveral = !field.get("mapping").has("ignore_malformed") && !field.has("single");
             if (random.nextDouble() < share && random.nextInt(5) > 0) {
                 document.set(name, values.get(first));
             } else if (mayBeSeveral && random.nextDouble() < share / 2) {
@@ -119,7 +119,7 @@ class PairsDifferentialTest {
         List<JsonNode> values = fields.get(field)
                 .get("values")
                 .valueStream()
-                .filter(value -> !value.isNull() && !MALFORMED.contains(value.asString()))
+                .filter(value -> !value.isNull() && !MALFORMED.contains(textOf(value)))
                 .toList();
         JsonNode one = any(values);
         JsonNode other = any(values);
@@ -128,13 +128,17 @@ class PairsDifferentialTest {
                 .replace("$G", any(part.fields()))
                 .replace("$V", one.toString())
                 .replace("$W", other.toString())
-                .replace("$S", one.asString())
-                .replace("$T", other.asString());
+                .replace("$S", textOf(one))
+                .replace("$T", textOf(other));
+    }
+
+    private static String textOf(JsonNode value) {
+        return value.asString(value.toString());
     }
 
     private static void search(Twins twins, String members) {
-        // No hit has an _ignored here, as the manual says.
-        twins.search("/pairs/_search?filter_path=-hits.hits._ignored", (ObjectNode)
+        // No hit has an _ignored here, as the manual says, and a profile is each server's own.
+        twins.search("/pairs/_search?filter_path=-hits.hits._ignored,-profile", (ObjectNode)
                 Api.JSON.readTree("{\"size\":50,\"_source\":false," + members + "}"));
     }
 
