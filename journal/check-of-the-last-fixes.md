@@ -17,7 +17,7 @@ Those of loss-40, loss-50 to loss-54 and hang-50 were not checked.
 |---|---|
 | The audit of repeated drops | Right. It excuses only the same generation's drop after a recovery, and that ends nothing |
 | The judge's repeated plans | Right. A stored order's version is always past its condition |
-| `MirrorTest`'s retention | As strict: it still writes for three retentions, and reads the last half of one |
+| `FeedReaderTest`'s retention | As strict: it still writes for three retentions, and reads the last half of one |
 | `RoutingTest`, `RequestsTest` | As strict. Each example had become supported, and another took its place |
 
 Two slow tests were failing, and this tester changed them. Nobody else has checked that.

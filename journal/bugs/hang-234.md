@@ -8,7 +8,7 @@
 
 **Wrong guess.** A turn for each call to a replay, in place of one for the whole wait, was written and taken back before it ran: a page that nobody awaits may be pushed out before its reader returns.
 
-**Test.** `LaggingMirrorTest`.
+**Test.** `LaggingFeedReaderTest`.
 
 **Cost.** A reader beyond four replays sees 429 where it often only waited. Each kind of read has 16 turns, not 32.
 

@@ -11,4 +11,4 @@ Five minutes later the same positions have only the 4 deletions, with status 200
 
 **It leaves** a needless 410 for a write whose index never existed, once its name has been an alias and been removed. The metadata cannot tell the two apart.
 
-**Test.** `MirrorTest.theChangesOfAnIndexThatIsForgottenAreRefusedAndNotLeftOut` fails without the fix.
+**Test.** `FeedReaderTest.theChangesOfAnIndexThatIsForgottenAreRefusedAndNotLeftOut` fails without the fix.

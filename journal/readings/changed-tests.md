@@ -18,7 +18,7 @@ Changes that only add cases, or follow a signature, are left out. The verdicts a
 | Test | Change | Verdict |
 |---|---|---|
 | `StaleAnswersTest` | The cut includes the coordinator | As strict. `LinkTrial` covers reads by a detour |
-| `MirrorTest.aReaderMayLag...` | A retention of 2 minutes for 40 s, and steps of a fortieth of it | As strict: three retentions pass, and the positions are the same. Shorter retentions keep no bases, as the manual says |
+| `FeedReaderTest.aReaderMayLag...` | A retention of 2 minutes for 40 s, and steps of a fortieth of it | As strict: three retentions pass, and the positions are the same. Shorter retentions keep no bases, as the manual says |
 | `HttpApiTest`, three cases of hedging | They find out which node the client chose | As strict, and the first is stricter: a probe can no longer wake the stalled node. As before, the second sets no lower bound on the requests to the slow node |
 | `FreshnessTest`, the early answer | The claimed tail lacks the last write | As strict. Every get now asks early, and without the short claim its first answer would not be stale |
 | `GapWatch` | A gap wholly below an earlier head needs no acceptance | Looser, and right: cleanup had taken those positions. The head is noted after the check, so a rebuild cannot excuse its own gap |

@@ -49,7 +49,7 @@ def read_changes(clients, shard, start):
     return further
 
 
-def mirror(clients, reached, shard):
+def follow_changes(clients, reached, shard):
     while True:
         reached[shard] = read_changes(clients, shard, reached[shard])
         yield random.choice([0.05] * 200 + [15])
@@ -93,7 +93,7 @@ def feeds(trial):
     clients.start(slowness=3)
     reached = [0] * clients.shards
     jobs = [crashing_feed(clients, name) for name in ("one", "two")] + [rereader(clients, reached), exporter(clients)]
-    clients.add_writers(jobs + [mirror(clients, reached, shard) for shard in range(clients.shards)])
+    clients.add_writers(jobs + [follow_changes(clients, reached, shard) for shard in range(clients.shards)])
     for _ in rounds(120):
         node = faults.any_node(trial, "indexer", "indexer", "writer", "writer", "metadata")
         spoil = faults.empty_disk if node.role == "indexer" else faults.crash

@@ -5,7 +5,7 @@ import dev.shardlog.runtime.Failure;
 /**
  * The setting {@code changes}. While it is on, replicas keep what their latest writes did, and serve the feed of changes.
  *
- * <p>It gains exact mirrors in other systems. It is off because each replica then reads the whole document after every write, which about doubles the cost of applying it, and
+ * <p>It gains exact copies in other systems. It is off because each replica then reads the whole document after every write, which about doubles the cost of applying it, and
  * a reader that lags has a snapshot replayed for it. Turn it on when something follows the feed. See journal/feeds.md.
  */
 public final class ChangeFeed {

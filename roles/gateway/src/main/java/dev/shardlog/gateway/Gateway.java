@@ -42,7 +42,7 @@ import dev.shardlog.gateway.http.RequestLog;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.jobs.Jobs;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
-import dev.shardlog.gateway.log.MirrorEndpoints;
+import dev.shardlog.gateway.log.FeedEndpoints;
 import dev.shardlog.gateway.log.ProducerEndpoints;
 import dev.shardlog.gateway.log.RecordEndpoints;
 import dev.shardlog.gateway.log.ShardEndpoints;
@@ -235,7 +235,7 @@ public final class Gateway implements HttpServer.Handler {
                 "PUT /_log/backends/{backend}/_fallback",
                 operators.order(OrderSubjects::backend, plans::exclude));
         routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
-        new MirrorEndpoints(loop, metadata, cluster, search).addTo(routes);
+        new FeedEndpoints(loop, metadata, cluster, search).addTo(routes);
         routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
         routes.add(READ, "GET /_log/rejections", replicas::rejections, "index", "from", "limit");
         routes.add(READ, "GET /_log/doubts", replicas::doubts, "index", "from", "limit");

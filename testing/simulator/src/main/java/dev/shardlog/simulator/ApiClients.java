@@ -49,7 +49,7 @@ public final class ApiClients {
     private final ShopReaders readers;
     private final OddUser odd;
     private final NameUsers names;
-    private @Nullable Mirrors mirrors;
+    private @Nullable FeedReaders feedReaders;
     private boolean open = true;
     private int generation;
 
@@ -105,8 +105,8 @@ public final class ApiClients {
     }
 
     /** Turns on the feed of changes, and has it and exports judged too. */
-    ApiClients mirroredIf(boolean wanted) {
-        mirrors = wanted ? new Mirrors(cluster) : null;
+    ApiClients readingFeedsIf(boolean wanted) {
+        feedReaders = wanted ? new FeedReaders(cluster) : null;
         return this;
     }
 
@@ -186,7 +186,7 @@ public final class ApiClients {
     /** Stops the users, and waits until nothing that they began can still reach the log. */
     public void close() {
         open = false;
-        Optional.ofNullable(mirrors).ifPresent(Mirrors::close);
+        Optional.ofNullable(feedReaders).ifPresent(FeedReaders::close);
         World world = cluster.world();
         world.runUntil(Duration.ofMinutes(2), http, http::isIdle);
         world.runFor(Nemesis.LATEST_MESSAGE);
@@ -200,7 +200,7 @@ public final class ApiClients {
     public void audit(History history) {
         IndexModel replay = new IndexModel(history);
         ledger.check(history, replay);
-        Optional.ofNullable(mirrors).ifPresent(each -> each.audit(replay));
+        Optional.ofNullable(feedReaders).ifPresent(each -> each.audit(replay));
         awaitGreenHealth();
         for (int shard = 0; shard < history.shards(); shard++) {
             List<JsonNode> logged = history.records(shard).stream()

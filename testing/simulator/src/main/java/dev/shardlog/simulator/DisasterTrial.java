@@ -50,7 +50,7 @@ final class DisasterTrial {
                         () -> ArchiveState.of(cluster.state()).covers(registered));
         write();
         Optional<ApiClients> shop =
-                servesShop ? Optional.of(new ApiClients(cluster).mirroredIf(clients.hasFeeds())) : Optional.empty();
+                servesShop ? Optional.of(new ApiClients(cluster).readingFeedsIf(clients.hasFeeds())) : Optional.empty();
         for (int left = random.nextInt(4) == 0 ? 2 : 1; left > 0; left--) {
             int timeline = TimelineJump.timelineOf(cluster.state().version());
             disasters.strike(kind);

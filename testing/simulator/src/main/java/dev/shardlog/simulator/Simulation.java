@@ -59,7 +59,7 @@ public final class Simulation {
         return run(seed, false);
     }
 
-    /** The same, with or without feeds that crash and resume, and mirrors where there are indexers. They make another run of the same seed. */
+    /** The same, with or without feeds that crash and resume, and readers of the changes where there are indexers. They make another run of the same seed. */
     public static Summary run(long seed, boolean feeds) {
         return run(seed, feeds, Archiving.of(seed));
     }
@@ -167,7 +167,7 @@ public final class Simulation {
         cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros, nemesis.keepsTrueTime()));
         Optional<ApiClients> shop = cluster.names(Role.INDEXER).isEmpty()
                 ? Optional.empty()
-                : Optional.of(new ApiClients(cluster).mirroredIf(clients.hasFeeds()));
+                : Optional.of(new ApiClients(cluster).readingFeedsIf(clients.hasFeeds()));
 
         nemesis.rage(FAULTS_FOR);
 

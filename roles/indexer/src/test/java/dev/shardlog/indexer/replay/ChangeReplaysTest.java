@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A mirror reads every shard's changes from the start, on an indexer whose replays are slow. */
+/** A consumer reads every shard's changes from the start, on an indexer whose replays are slow. */
 class ChangeReplaysTest {
     private static final int SHARDS = 20;
     private static final String INDEXER = "indexer-1";

@@ -30,7 +30,7 @@ public record LogAccess(Access access) {
                                 .collect(Collectors.toSet()));
     }
 
-    /** It refuses rather than leave fields out, since a mirror that lacked them would not know. */
+    /** It refuses rather than leave fields out, since a copy that lacked them would not know. */
     public CompletableFuture<Done> require(Principal caller, List<String> indexes) {
         return closedTo(caller, indexes).thenApply(closed -> {
             if (!closed.isEmpty()) {

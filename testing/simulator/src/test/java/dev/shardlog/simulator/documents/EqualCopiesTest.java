@@ -115,17 +115,17 @@ class EqualCopiesTest {
             assertThat(hitsOf(name)).as("a search of %s after %s", name, told).isEqualTo(hits);
         }
 
-        void checkMirror(List<JsonNode> feed) {
-            Map<String, String> mirror = new TreeMap<>();
+        void checkFeed(List<JsonNode> feed) {
+            Map<String, String> copy = new TreeMap<>();
             for (JsonNode change : feed) {
                 if (change.get("index").asString().equals(index)) {
                     JsonNode doc = change.get("doc");
-                    mirror.compute(
+                    copy.compute(
                             change.get("id").asString(),
                             (_, _) -> doc.isNull() ? null : change.get("version") + " " + doc);
                 }
             }
-            assertThat(mirror).as("a mirror after %s", told).isEqualTo(documents);
+            assertThat(copy).as("a copy after %s", told).isEqualTo(documents);
         }
 
         void checkRestore(String at) {
@@ -208,7 +208,7 @@ class EqualCopiesTest {
         List<JsonNode> replayedFeed = feedOf(scene);
         for (Story story : stories) {
             story.check(story.index);
-            story.checkMirror(replayedFeed);
+            story.checkFeed(replayedFeed);
             story.checkRestore(at);
             story.checkLoadOfExport();
             story.checkReindex();

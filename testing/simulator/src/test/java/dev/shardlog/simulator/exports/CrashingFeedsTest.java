@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Whole simulations with feeds that are killed again and again, mirrors and exports, under every fault and across recoveries. */
+/** Whole simulations with feeds that are killed again and again, readers of the changes and exports, under every fault and across recoveries. */
 @Tag("slow")
 class CrashingFeedsTest {
     static LongStream seeds() {

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** Follows every shard's changes, reads old ones again, and takes exports. The complete log must explain all of it. */
-final class Mirrors {
+final class FeedReaders {
     private static final Duration RETAINS_ALL = Duration.ofMinutes(1);
 
     private record Page(int shard, long from, long next, List<String> changes) {}
@@ -28,9 +28,9 @@ final class Mirrors {
     private final List<Snapshot> exports = new ArrayList<>();
     private boolean open = true;
 
-    Mirrors(SimCluster cluster) {
+    FeedReaders(SimCluster cluster) {
         this.cluster = cluster;
-        this.http = new Http(cluster, "mirror");
+        this.http = new Http(cluster, "feed-reader");
         this.random = http.node.random();
         this.reached = new long[cluster.state().shards().size()];
         http.await("PUT /_log/settings", "{\"changes\":\"true\"}");
@@ -57,7 +57,7 @@ final class Mirrors {
         read(shard, random.nextLong(reached[shard] + 1), next -> soon(1000, this::readAgain));
     }
 
-    /** After a 410 it goes on at the open segment, as a mirror would from a new export. */
+    /** After a 410 it goes on at the open segment, as a consumer would from a new export. */
     private void read(int shard, long from, LongConsumer then) {
         String route = "GET /_log/shards/%d/changes?from=%d&limit=%d&wait=200ms"
                 .formatted(shard, from, 1 << random.nextInt(10));
@@ -81,7 +81,7 @@ final class Mirrors {
                                 .valueStream()
                                 .filter(change ->
                                         IndexModel.covers(change.path("index").asString()))
-                                .map(Mirrors::describe)
+                                .map(FeedReaders::describe)
                                 .toList()));
                 then.accept(next);
             } else {

@@ -21,8 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** What another system builds a mirror from: an export, and the feed of changes from its positions on. */
-public final class MirrorEndpoints {
+/** What another system builds a copy from: an export, and the feed of changes from its positions on. */
+public final class FeedEndpoints {
     /** Each may hold a page of a megabyte or two. Those that only wait at the tail do not count. */
     private static final int MOST_PAGES = 32;
 
@@ -37,7 +37,7 @@ public final class MirrorEndpoints {
 
     private int reads;
 
-    public MirrorEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, SearchClient search) {
+    public FeedEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, SearchClient search) {
         this.metadata = metadata;
         this.cluster = cluster;
         this.exports = search.exports();

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** An export and the feed of changes, through the HTTP API of a simulated cluster. */
 @Tag("slow")
-class MirrorTest {
+class FeedReaderTest {
     private static final Duration RETENTION = Bases.LEAST_RETENTION;
 
     private final World world = new World(1);
@@ -29,7 +29,7 @@ class MirrorTest {
     private final Http http = new Http(cluster, "user");
     private long sequence;
 
-    MirrorTest() {
+    FeedReaderTest() {
         cluster.awaitGreen();
     }
 

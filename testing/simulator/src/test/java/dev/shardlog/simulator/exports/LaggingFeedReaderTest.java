@@ -18,9 +18,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A mirror reads from before the feed was on, through one gateway, from an indexer with more partitions than replays. */
+/** A consumer reads from before the feed was on, through one gateway, from an indexer with more partitions than replays. */
 @Tag("slow")
-class LaggingMirrorTest {
+class LaggingFeedReaderTest {
     private static final int SHARDS = 8;
 
     private final World world = new World(1);
@@ -28,7 +28,7 @@ class LaggingMirrorTest {
             world, new SimCluster.Shape(SHARDS, 3, 1, 2, 3, 2, 1, Duration.ofHours(1)), SimCluster.BROKERS);
     private final Http http = new Http(cluster, "user");
 
-    LaggingMirrorTest() {
+    LaggingFeedReaderTest() {
         cluster.awaitGreen();
         http.await("PUT /_log/settings", "{\"partitions\":\"" + SHARDS + "\"}");
         world.runUntil(
