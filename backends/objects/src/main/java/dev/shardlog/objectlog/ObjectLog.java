@@ -1,5 +1,8 @@
 package dev.shardlog.objectlog;
 
+import java.util.function.UnaryOperator;
+import dev.shardlog.loglet.LogCopy;
+import dev.shardlog.objectlog.spare.MirrorPacks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -87,6 +90,7 @@ public final class ObjectLog {
 
     private UploadIntake intake;
     private @Nullable SparePacker packer;
+    private UnaryOperator<Condition> addition = UnaryOperator.identity();
     private CompletableFuture<Done> expiryRecorded = Done.now();
 
     /** The bucket must be this backend's alone. */
@@ -141,6 +145,7 @@ public final class ObjectLog {
                             problems)
                     .with(context.putPace().figures(), List.of())
                     .with(intake().figures(), List.of());
+            own = addition.apply(own);
             presence.report(
                     packer == null
                             ? own
@@ -151,6 +156,16 @@ public final class ObjectLog {
     /** From now on it takes its part in keeping a spare copy of that log, which is at most about a period behind. */
     public void keepSpareOf(ReleasedLog log, Duration period) {
         packer = new SparePacker(context, log, period);
+    }
+
+    /** Begins or takes up a copy of the log in a mirror. */
+    public LogCopy copyIn(Bucket mirror) {
+        return new MirrorPacks(context.in(mirror));
+    }
+
+    /** Lets another part of the node add to each of its reports. */
+    public void reportThrough(UnaryOperator<Condition> more) {
+        addition = more;
     }
 
     /** A service that cannot use the bucket misses objects too, and cannot read its rules, which says nothing of the bucket. */

@@ -202,6 +202,15 @@ public final class HttpApi implements AutoCloseable {
         return json("PUT", "/_log/settings", settings, SettingList.class);
     }
 
+    /** @param bucket with the keys of a file for {@code up --bucket} */
+    public CompletableFuture<MirrorView> mirrorTo(Object bucket) {
+        return json("PUT", "/_cluster/mirror", bucket, MirrorView.class);
+    }
+
+    public CompletableFuture<Done> turnMirrorOff() {
+        return done("DELETE", "/_cluster/mirror", null);
+    }
+
     public CompletableFuture<TokenList> tokens() {
         return json("GET", "/_tokens", null, TokenList.class);
     }

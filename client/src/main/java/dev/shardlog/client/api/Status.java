@@ -2,6 +2,7 @@ package dev.shardlog.client.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer of {@code GET /_cluster/status}.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param unwritable the shards that take no writes now
  * @param unsearchable the shards that answer no queries now
  * @param rejectedWrites how many acknowledged writes that the log still holds were not applied
+ * @param mirror null while there is none
  * @param at when it was made, in microseconds of the cluster's time
  */
 public record Status(
@@ -29,6 +31,7 @@ public record Status(
         LayoutView layout,
         List<NodeView> nodes,
         List<ConsumerList.ConsumerView> consumers,
+        @Nullable MirrorView mirror,
         long at) {
     /**
      * One node.

@@ -57,7 +57,7 @@ public final class Archive {
     public static final String PREFIX = "metadata/";
     public static final String TIMELINES = "timelines/";
 
-    private static final String SKIP = ".skip";
+    static final String SKIP = ".skip";
     private static final Pattern NUMBERED = Pattern.compile(".*/([0-7][0-9a-f]{15})(\\.skip)?");
     private static final byte[] MARK = {'S', 'L', 'M', 'M', 0, 0, 0, 1};
     private static final int PARALLEL_GETS = 32;
@@ -67,8 +67,15 @@ public final class Archive {
 
     private final Loop loop;
     private final Bucket bucket;
+    private final String root;
 
     public Archive(Loop loop, Bucket bucket) {
+        this(loop, bucket, "");
+    }
+
+    /** @param root starts all its keys */
+    Archive(Loop loop, Bucket bucket, String root) {
+        this.root = root;
         this.loop = loop;
         this.bucket = bucket;
     }
@@ -86,6 +93,15 @@ public final class Archive {
     /** Ends the timeline before this one. A {@link #read} after this finds all that its cluster will ever count as archived. */
     public CompletableFuture<Done> claim(int timeline) {
         return bucket.putInReserve(timelineKey(timeline), MARK);
+    }
+
+    /** Readers stop at the first timeline that has no claim, so none is left out. */
+    public CompletableFuture<Done> claimUpTo(int timeline) {
+        return latestTimeline().thenCompose(latest -> claimFrom(latest + 1, timeline));
+    }
+
+    private CompletableFuture<Done> claimFrom(int first, int last) {
+        return first > last ? Done.now() : claim(first).thenCompose(done -> claimFrom(first + 1, last));
     }
 
     /** Stores the first state of a timeline, which {@link ArchiveState#restart} has begun. A timeline has only one. */
@@ -134,7 +150,7 @@ public final class Archive {
     /** Deletes all before an image, earlier timelines included, if listings show the readers where to start without it. */
     CompletableFuture<Done> trim(int timeline, long image) {
         String kept = key(timeline, image);
-        return patiently(() -> bucket.listAll(PREFIX, "")).thenCompose(items -> {
+        return patiently(() -> bucket.listAll(root + PREFIX, "")).thenCompose(items -> {
             List<String> keys = items.stream().map(Bucket.Item::key).toList();
             List<String> old = keys.subList(0, Math.max(0, keys.indexOf(kept)));
             CompletableFuture<Done> deleted = Done.now();
@@ -252,15 +268,15 @@ public final class Archive {
         return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(sinceNs, READ_PATIENCE), call);
     }
 
-    private static String timelineKey(int timeline) {
-        return TIMELINES + HexFormat.of().toHexDigits(timeline);
+    private String timelineKey(int timeline) {
+        return root + TIMELINES + HexFormat.of().toHexDigits(timeline);
     }
 
-    private static String folder(int timeline) {
-        return PREFIX + HexFormat.of().toHexDigits(timeline) + "/";
+    private String folder(int timeline) {
+        return root + PREFIX + HexFormat.of().toHexDigits(timeline) + "/";
     }
 
-    private static String key(int timeline, long number) {
+    String key(int timeline, long number) {
         return folder(timeline) + HexFormat.of().toHexDigits(number);
     }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -23,7 +24,6 @@ import java.util.stream.Stream;
 
 /** Copies a cluster's objects to another bucket, and reads each back. It deletes none from the source, and can be repeated. */
 public final class BucketCopy {
-    private static final int AT_ONCE = 8;
     private static final int ATTEMPTS = 8;
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(5);
@@ -32,10 +32,13 @@ public final class BucketCopy {
     private final Loop loop;
     private final Bucket source;
     private final Bucket target;
+    private final int atOnce;
     private final Set<String> visited = new HashSet<>();
     private long copiedBytes;
 
-    public BucketCopy(Loop loop, Bucket source, Bucket target) {
+    /** @param atOnce how many objects it may have in hand */
+    public BucketCopy(Loop loop, Bucket source, Bucket target, int atOnce) {
+        this.atOnce = atOnce;
         this.loop = loop;
         this.source = source;
         this.target = target;
@@ -47,7 +50,12 @@ public final class BucketCopy {
 
     /** Fails unless the target passes the trial that nodes make. */
     public CompletableFuture<Done> tryTarget() {
-        return new BucketTrial(loop, target, SCRATCH).run().exceptionally(error -> {
+        return tryTarget(SCRATCH);
+    }
+
+    /** @param node the name of the only node that makes this trial */
+    public CompletableFuture<Done> tryTarget(String node) {
+        return new BucketTrial(loop, target, node).run().exceptionally(error -> {
             throw Failure.invalid(
                     "the new bucket is unfit: " + Failure.of(error).getMessage());
         });
@@ -59,6 +67,11 @@ public final class BucketCopy {
                 .thenCompose(proved -> proveEndpoints(target))
                 .thenCompose(proved ->
                         withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent)));
+    }
+
+    /** Fails if the target's endpoints lead to several buckets. */
+    public CompletableFuture<?> proveTarget() {
+        return proveEndpoints(target);
     }
 
     /** One that does not answer is not used. */
@@ -107,21 +120,26 @@ public final class BucketCopy {
 
     /** Copies those of these objects that still exist, and that it has not met before. */
     public CompletableFuture<List<Done>> copyAll(List<String> keys) {
-        Queue<String> left = new ArrayDeque<>(keys);
-        left.removeAll(visited);
+        List<String> unmet = keys.stream().filter(key -> !visited.contains(key)).toList();
         visited.addAll(keys);
+        return copyEach(unmet, stored -> {});
+    }
+
+    /** Copies those of these objects that still exist, and tells of each once the target has returned it. */
+    public CompletableFuture<List<Done>> copyEach(List<String> keys, Consumer<String> stored) {
+        Queue<String> left = new ArrayDeque<>(keys);
         List<CompletableFuture<Done>> workers =
-                Stream.generate(CompletableFuture<Done>::new).limit(AT_ONCE).toList();
-        workers.forEach(finished -> drain(left, finished));
+                Stream.generate(CompletableFuture<Done>::new).limit(atOnce).toList();
+        workers.forEach(finished -> drain(left, stored, finished));
         return Futures.all(workers);
     }
 
-    private void drain(Queue<String> left, CompletableFuture<Done> finished) {
+    private void drain(Queue<String> left, Consumer<String> stored, CompletableFuture<Done> finished) {
         String key = left.poll();
         if (key == null) {
             finished.complete(Done.DONE);
         } else {
-            loop.when(retry(() -> copy(key)), done -> drain(left, finished), failure -> {
+            loop.when(retry(() -> copy(key, stored)), done -> drain(left, stored, finished), failure -> {
                 left.clear();
                 finished.completeExceptionally(
                         new Failure(failure.kind(), "cannot copy " + key + ": " + failure.getMessage()));
@@ -129,8 +147,14 @@ public final class BucketCopy {
         }
     }
 
-    private CompletableFuture<Done> copy(String key) {
-        return source.get(key).thenCompose(found -> found.isEmpty() ? Done.now() : store(key, found.get()));
+    private CompletableFuture<Done> copy(String key, Consumer<String> stored) {
+        return source.get(key)
+                .thenCompose(found -> found.isEmpty()
+                        ? Done.now()
+                        : store(key, found.get()).thenApply(done -> {
+                            stored.accept(key);
+                            return done;
+                        }));
     }
 
     private CompletableFuture<Done> store(String key, byte[] contents) {

@@ -29,8 +29,15 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
     private static final Claim UNCLAIMED = new Claim(0, "", 0, 0);
 
     /** Start the keys of the values that answers rest on. A new field also changes its index's value. */
-    private static final List<String> NAME_PREFIXES =
-            List.of("indexes/", "names/", "aliases-version", "shortages/", "token/", ChangeFeed.KEY, LogArchive.KEY);
+    private static final List<String> NAME_PREFIXES = List.of(
+            "indexes/",
+            "names/",
+            "aliases-version",
+            "shortages/",
+            "token/",
+            ChangeFeed.KEY,
+            LogArchive.KEY,
+            Mirror.KEY);
 
     public static ArchiveState of(ClusterState state) {
         Stored stored = state.values().get(KEY);

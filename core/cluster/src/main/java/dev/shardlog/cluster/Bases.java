@@ -45,6 +45,7 @@ public final class Bases {
     private final long nowMillis;
     private final List<Base> all;
     private final List<long[]> holds;
+    private final MirrorProgress.Hold ofMirror;
     private final Map<Integer, List<Base>> byShard = new HashMap<>();
 
     /** @param nowMillis the elapsed time */
@@ -55,6 +56,7 @@ public final class Bases {
         this.holds = state.values(HOLDS).values().stream()
                 .map(stored -> Wire.decode(stored.bytes(), long[].class))
                 .toList();
+        this.ofMirror = MirrorProgress.holdIn(state);
         all.forEach(base -> base.shards()
                 .forEach(shard -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
                         .add(base)));
@@ -104,7 +106,7 @@ public final class Bases {
         return byShard.getOrDefault(shard, List.of());
     }
 
-    /** The first position of a shard that a restore or a job may read. */
+    /** The first position of a shard that a restore, a job or the mirror may read. */
     public long needed(int shard) {
         long needed = Long.MAX_VALUE;
         if (areKept(state)) {
@@ -114,7 +116,7 @@ public final class Bases {
         for (long[] hold : holds) {
             needed = Math.min(needed, hold[shard]);
         }
-        return needed;
+        return Math.min(needed, ofMirror.positionOf(shard));
     }
 
     /** A new partition's first base can be behind its parent's last, although it is younger. */

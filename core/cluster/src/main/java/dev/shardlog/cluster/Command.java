@@ -80,17 +80,29 @@ public sealed interface Command
         }
 
         private Layout firstLayout() {
-            Map<String, String> zones = new TreeMap<>();
-            settings.expected(Role.INDEXER).forEach(name -> zones.put(name, indexerZones.getOrDefault(name, "")));
-            int count = PartitionCount.wanted(settings, zones, indexerHosts, PartitionCount.Load.NONE);
+            int count = PartitionCount.wanted(settings, zones(), indexerHosts, PartitionCount.Load.NONE);
             List<Partition> empty =
                     Layout.divide(IntStream.range(0, settings.shards()).boxed().toList(), count, 0);
-            List<List<String>> holders =
-                    MachinePlacement.choose(empty, settings.replicas(), zones, indexerHosts, Set.of());
-            List<Partition> placed = empty.stream()
-                    .map(each -> new Partition(each.id(), each.shards(), holders.get(each.id())))
+            return new Layout(1, place(empty), List.of(), count, false);
+        }
+
+        /** Gives these partitions to the first indexers, whoever has held them. */
+        List<Partition> place(List<Partition> partitions) {
+            List<Partition> empty = partitions.stream()
+                    .map(each -> new Partition(each.id(), each.shards(), List.of()))
                     .toList();
-            return new Layout(1, placed, List.of(), count, false);
+            List<List<String>> holders =
+                    MachinePlacement.choose(empty, settings.replicas(), zones(), indexerHosts, Set.of());
+            return IntStream.range(0, empty.size())
+                    .mapToObj(nth ->
+                            new Partition(empty.get(nth).id(), empty.get(nth).shards(), holders.get(nth)))
+                    .toList();
+        }
+
+        private Map<String, String> zones() {
+            Map<String, String> zones = new TreeMap<>();
+            settings.expected(Role.INDEXER).forEach(name -> zones.put(name, indexerZones.getOrDefault(name, "")));
+            return zones;
         }
     }
 

@@ -4,7 +4,9 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,18 @@ public final class SnapshotPointers {
     static @Nullable Standing of(ClusterState state, Partition partition) {
         Stored stored = state.values().get(keyOf(partition));
         return stored == null ? null : Wire.decode(stored.bytes(), Standing.class);
+    }
+
+    /** By the key of each partition's pointer, its manifest, unless that snapshot is lost. */
+    public static Map<String, String> manifests(ClusterState state) {
+        Map<String, String> manifests = new TreeMap<>();
+        state.layout().all().forEach(partition -> {
+            Standing snapshot = of(state, partition);
+            if (snapshot != null && !snapshot.isLost() && snapshot.manifest() != null) {
+                manifests.put(keyOf(partition), snapshot.manifest());
+            }
+        });
+        return manifests;
     }
 
     static boolean isDamaged(ClusterState state, Partition partition) {

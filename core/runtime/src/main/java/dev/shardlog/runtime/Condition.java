@@ -104,6 +104,11 @@ public record Condition(
     /** The age of the oldest write of an indexer's partitions that no bucket has, in a segment on objects or in a snapshot. */
     public static final String RECOVERABLE_AGE_MILLIS = "recoverable_age_millis";
 
+    /** By the clock of the service that keeps the mirror, the age of its last mark; and what it has copied since it took over. */
+    public static final String MIRROR_LAG_MILLIS = "mirror_lag_millis";
+
+    public static final String MIRROR_COPIED_BYTES = "mirror_copied_bytes";
+
     /** Added to the name of either age, for a figure that is there while the node cannot tell how much older the true age is. */
     public static final String UNSURE = "_unsure";
 
@@ -157,7 +162,7 @@ public record Condition(
     /** The report as it stands so much later, if nothing has been saved since. */
     public Condition olderBy(long millis) {
         return with(
-                Stream.of(RECOVERABLE_AGE_MILLIS, LOG_ARCHIVE_LAG_MILLIS)
+                Stream.of(RECOVERABLE_AGE_MILLIS, LOG_ARCHIVE_LAG_MILLIS, MIRROR_LAG_MILLIS)
                         .filter(figures::containsKey)
                         .collect(Collectors.toMap(age -> age, age -> figures.getOrDefault(age, 0L) + millis)),
                 List.of());

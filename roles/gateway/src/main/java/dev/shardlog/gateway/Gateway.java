@@ -52,6 +52,7 @@ import dev.shardlog.gateway.operate.ClusterEndpoints;
 import dev.shardlog.gateway.operate.FullDisks;
 import dev.shardlog.gateway.operate.HealthEndpoint;
 import dev.shardlog.gateway.operate.Metrics;
+import dev.shardlog.gateway.operate.MirrorEndpoints;
 import dev.shardlog.gateway.operate.NodeEndpoints;
 import dev.shardlog.gateway.operate.PlanEndpoints;
 import dev.shardlog.gateway.operate.SearchMeter;
@@ -209,6 +210,7 @@ public final class Gateway implements HttpServer.Handler {
                 "DELETE /_log/backends/{backend}/_drain",
                 operators.order(OrderSubjects::backend, changes::cancelDrain));
 
+        new MirrorEndpoints(operators, surveyor, cluster).addTo(routes);
         SettingsEndpoints settings = new SettingsEndpoints(operators, surveyor);
         routes.add(MONITOR, "GET /_log/settings", settings::list);
         routes.addWithBody(OPERATE, "PUT /_log/settings", operators.order(OrderSubjects::settings, settings::set));
@@ -383,6 +385,7 @@ public final class Gateway implements HttpServer.Handler {
         return (match.route().contains("/_log/consumers/") && !match.route().endsWith("/_commit"))
                 || (match.permission() == OPERATE
                         && (match.route().endsWith("/_log/settings")
+                                || match.route().endsWith("/_cluster/mirror")
                                 || match.route().contains("/_log/jobs/")));
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.cluster.Mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
@@ -397,6 +398,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                 .thenCompose(passed -> stranded.contains(writer.host())
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture(passed));
+    }
+
+    @Override
+    public CompletableFuture<Mirror.Tried> tryMirror(Address service, byte[] description, Duration timeout) {
+        return CompletableFuture.failedFuture(Failure.retryable("no service answers"));
     }
 
     @Override

@@ -201,7 +201,7 @@ public final class ApiClients {
         IndexModel replay = new IndexModel(history);
         ledger.check(history, replay);
         Optional.ofNullable(feedReaders).ifPresent(each -> each.audit(replay));
-        awaitGreenHealth();
+        awaitGreenHealth(cluster, http);
         for (int shard = 0; shard < history.shards(); shard++) {
             List<JsonNode> logged = history.records(shard).stream()
                     .filter(record -> record.write().op() == Op.DROP
@@ -219,12 +219,12 @@ public final class ApiClients {
         JsonNode existing = http.await("GET /_mapping", "");
         for (String index : replay.indexes()) {
             require(
-                    existing.has(index) ? search(index, "{\"match_all\":{}}") : Map.of(),
+                    existing.has(index) ? search(http, index, "{\"match_all\":{}}") : Map.of(),
                     replay.documents(index, 0),
                     index + " holds what the log says");
         }
         require(
-                search(ORDERS, "{\"range\":{\"price\":{\"gte\":24.5}}}"),
+                search(http, ORDERS, "{\"range\":{\"price\":{\"gte\":24.5}}}"),
                 replay.documents(ORDERS, 24.5),
                 "a dynamic field keeps its cents");
         auditRejections(replay);
@@ -237,7 +237,7 @@ public final class ApiClients {
     }
 
     /** A mended fault is reported for a while. */
-    private void awaitGreenHealth() {
+    static void awaitGreenHealth(SimCluster cluster, Http http) {
         JsonNode health = http.await("GET /_cluster/health", "");
         for (int seconds = 0; !health.path("status").asString().equals("green"); seconds++) {
             require(seconds < SECONDS_TO_GREEN, true, "health turns green: " + health);
@@ -274,7 +274,7 @@ public final class ApiClients {
                 < cluster.state().shard(Integer.parseInt(parts[0])).chain().head();
     }
 
-    private Map<String, Long> search(String index, String query) {
+    static Map<String, Long> search(Http http, String index, String query) {
         return ShopReaders.numbers(http.await("POST /" + index + "/_search", "{\"size\":10000,\"query\":" + query + "}")
                 .at("/hits/hits")
                 .valueStream());

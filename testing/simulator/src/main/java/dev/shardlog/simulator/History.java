@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -229,6 +230,14 @@ public final class History {
     /** All that has been seen of a shard, in order. */
     public List<LogRecord> records(int shard) {
         return logs.get(shard).values().stream().map(slot -> slot.record).toList();
+    }
+
+    /** What has been seen below these positions, for an {@link IndexModel}. */
+    History below(IntToLongFunction ends) {
+        History cut = new History(shards);
+        IntStream.range(0, shards)
+                .forEach(shard -> cut.logs.get(shard).putAll(logs.get(shard).headMap(ends.applyAsLong(shard))));
+        return cut;
     }
 
     /** One past the shard's highest acknowledged position. */

@@ -1,5 +1,9 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.recovery.MirrorPromotion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ArchiveState;
@@ -68,6 +72,20 @@ public final class SimCluster {
         public Shape(int shards, int metadata, int coordinators, int writers, int brokers, int objectLogs) {
             this(shards, metadata, coordinators, writers, brokers, objectLogs, 0, Duration.ofSeconds(1));
         }
+
+        NavigableMap<String, Role> roles() {
+            NavigableMap<String, Role> roles = new TreeMap<>();
+            Map.of(
+                            Role.METADATA, metadata,
+                            Role.COORDINATOR, coordinators,
+                            Role.WRITER, writers,
+                            Role.BROKER, brokers,
+                            Role.OBJECT_LOG, objectLogs,
+                            Role.INDEXER, indexers)
+                    .forEach((role, count) -> IntStream.rangeClosed(1, count)
+                            .forEach(number -> roles.put(role.label() + "-" + number, role)));
+            return roles;
+        }
     }
 
     /** A process, with its handles on the metadata and the backends. */
@@ -77,6 +95,8 @@ public final class SimCluster {
 
     private final World world;
     private final SimBucket bucket;
+    private final SimBucket otherBucket;
+    private String root = "";
     private final Map<String, SimBucket> strayBuckets = new HashMap<>();
     private final NavigableMap<String, Role> roles = new TreeMap<>();
     private final Map<String, Running> processes = new TreeMap<>();
@@ -116,37 +136,59 @@ public final class SimCluster {
 
     /** @param zones gives a node's zone by its name */
     public SimCluster(World world, Shape shape, String backend, UnaryOperator<String> zones) {
+        this(world, shape, zones);
+        Command.Create create = firstCommand(shape, backend);
+        startAll(disk -> MetadataMember.create(disk, create));
+    }
+
+    /** A cluster that has yet to start. */
+    private SimCluster(World world, Shape shape, UnaryOperator<String> zones) {
         this.zones = zones;
         this.world = world;
         this.bucket = new SimBucket(world);
-        name(Role.METADATA, shape.metadata());
-        name(Role.COORDINATOR, shape.coordinators());
-        name(Role.WRITER, shape.writers());
-        name(Role.BROKER, shape.brokers());
-        name(Role.OBJECT_LOG, shape.objectLogs());
-        name(Role.INDEXER, shape.indexers());
+        this.otherBucket = new SimBucket(world);
+        roles.putAll(shape.roles());
         this.servesHttp = shape.indexers() > 0;
         this.members = names(Role.METADATA).stream().map(World::addressOf).toList();
-        Command.Create create = new Command.Create(
+    }
+
+    /** Starts a promoted cluster, on a copy of what the mirror's bucket holds now. */
+    static SimCluster promoted(
+            World world, Shape shape, SimBucket mirror, String folder, MirrorPromotion.Result promotion) {
+        SimCluster cluster = new SimCluster(world, shape, UnaryOperator.identity());
+        cluster.bucket.objects().putAll(mirror.objects());
+        cluster.root = folder + "/";
+        cluster.startAll(disk -> {
+            try {
+                new MemberDisks(Map.of("member", disk), SimRoles.METADATA).write(promotion.first(), promotion.term());
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+        });
+        return cluster;
+    }
+
+    /** What a cluster of this shape is created with. */
+    static Command.Create firstCommand(Shape shape, String backend) {
+        return new Command.Create(
                 new Settings(
                         "simulated",
                         shape.shards(),
-                        servesHttp ? REPLICAS : 0,
+                        shape.indexers() > 0 ? REPLICAS : 0,
                         shape.retention().toMillis(),
-                        roles),
+                        shape.roles()),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 backend);
+    }
+
+    private void startAll(Consumer<SimDisk> foundMember) {
         roles.forEach((name, role) -> {
             SimDisk disk = new SimDisk(world.random());
             if (role == Role.METADATA) {
-                MetadataMember.create(disk, create);
+                foundMember.accept(disk);
             }
             start(name, disk);
         });
-    }
-
-    private void name(Role role, int count) {
-        IntStream.rangeClosed(1, count).forEach(number -> roles.put(role.label() + "-" + number, role));
     }
 
     /** As {@link #add(Role, String)}, with the backend that the role has served from the start. */
@@ -258,8 +300,8 @@ public final class SimCluster {
             case COORDINATOR -> parts.startCoordinator();
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
-            case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
-            case INDEXER -> parts.startIndexer(strayBuckets.getOrDefault(name, bucket));
+            case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), root, backend, new SimMirrorAccess(node, otherBucket));
+            case INDEXER -> parts.startIndexer(strayBuckets.getOrDefault(name, bucket), root);
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
@@ -489,6 +531,11 @@ public final class SimCluster {
     /** Gives a node this bucket from its next start on. */
     public void setBucket(String name, SimBucket other) {
         strayBuckets.put(name, other);
+    }
+
+    /** Where it keeps a mirror, if one is ordered. */
+    public SimBucket otherBucket() {
+        return otherBucket;
     }
 
     public SimBucket bucket() {

@@ -1,5 +1,9 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.archive.mirror.MirrorAccess;
+import dev.shardlog.archive.mirror.MirrorContext;
+import dev.shardlog.archive.mirror.MirrorKeeper;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.broker.Broker;
@@ -121,12 +125,12 @@ public final class SimRoles {
                 node, network, node.disk(), new BackendRegistry(metadata, backend), presence, BrokerTuning.SMALL);
     }
 
-    void startObjectLog(SimBucket bucket, String backend) {
+    void startObjectLog(SimBucket bucket, String root, String backend, MirrorAccess mirrors) {
         BucketRecord record = BucketRecord.ofBackend(metadata, backend);
         CheckedBucket checked = new CheckedBucket(
                 node,
                 network,
-                bucket.view(node, backend.equals(SimCluster.OBJECTS) ? "" : backend + "/"),
+                bucket.view(node, root + (backend.equals(SimCluster.OBJECTS) ? "" : backend + "/")),
                 presence,
                 new BucketUse(
                         record,
@@ -136,7 +140,7 @@ public final class SimRoles {
                         ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                         ObjectLog.TRIAL_PERIOD,
-                        new MoveMarks(node, bucket.view(node))::wasLeft));
+                        new MoveMarks(node, bucket.view(node, root))::wasLeft));
         RecoverableBucket recoverable = new RecoverableBucket(
                 node,
                 metadata,
@@ -148,16 +152,19 @@ public final class SimRoles {
                 node, network, recoverable, new BackendRegistry(metadata, backend), recoverable.presence(), OBJECT_LOG);
         if (backend.equals(SimCluster.OBJECTS)) {
             service.keepSpareOf(new BrokersLog(node, network, metadata, presence, backends), SPARE_PERIOD);
+            MirrorContext mirroring = new MirrorContext(
+                    node, network, metadata, backends, recoverable, mirrors, service::copyIn, Snapshot::objectsOf, ARCHIVE);
+            service.reportThrough(new MirrorKeeper(mirroring, presence)::describe);
         }
     }
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
-    void startIndexer(SimBucket bucket) {
+    void startIndexer(SimBucket bucket, String root) {
         BucketRecord record = BucketRecord.ofSnapshots(metadata);
         CheckedBucket checked = new CheckedBucket(
                 node,
                 network,
-                bucket.view(node),
+                bucket.view(node, root),
                 presence,
                 new BucketUse(
                         record,

@@ -30,6 +30,9 @@ public final class Simulation {
     /** From this seed on, the metadata is destroyed or rewound, and recovered. */
     public static final long FIRST_WITH_DISASTERS = 2_000_000_000;
 
+    /** From this seed on, a mirror is kept and promoted. */
+    public static final long FIRST_WITH_MIRRORS = 9_000_000_000L;
+
     private static final Duration FAULTS_FOR = Duration.ofSeconds(8);
 
     private static final List<Duration> RETENTIONS = List.of(
@@ -103,6 +106,13 @@ public final class Simulation {
             if (feeds) {
                 clients.namedFeed();
                 clients.namedFeed();
+            }
+            if (seed >= FIRST_WITH_MIRRORS) {
+                MirrorTrial trial = new MirrorTrial(cluster, clients, shape);
+                story = trial.story();
+                trial.run();
+                return new Summary(
+                        world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
             }
             if (seed >= FIRST_WITH_DISASTERS) {
                 DisasterTrial trial = new DisasterTrial(cluster, clients, Disasters.Kind.of(seed));

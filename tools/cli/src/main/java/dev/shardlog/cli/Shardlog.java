@@ -1,5 +1,7 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cli.nodes.PromoteCommand;
+import dev.shardlog.cli.operate.MirrorCommand;
 import dev.shardlog.cli.load.ExportCommand;
 import dev.shardlog.cli.load.LoadCommand;
 import dev.shardlog.cli.nodes.AddCommand;
@@ -83,6 +85,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RemoveCommand.class,
             DrainCommand.class,
             MoveBucketCommand.class,
+            MirrorCommand.class,
+            PromoteCommand.class,
             DeclareLostCommand.class,
             AcceptLossCommand.class,
             RecoverCommand.class,

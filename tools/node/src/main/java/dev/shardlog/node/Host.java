@@ -166,7 +166,7 @@ public final class Host {
         if (bucket == null) {
             NodeConfig config = node.config();
             String prefix = config.bucketFolder(config.role() == Role.OBJECT_LOG ? config.backend() : null);
-            S3Bucket s3 = new S3Bucket(loop, node.bucket(), prefix, S3Bucket.TIMEOUT, decorator.route(loop));
+            S3Bucket s3 = open(node.bucket(), prefix);
             if (config.role() == Role.OBJECT_LOG) {
                 s3.keepWarm(WARM_CONNECTIONS);
             }
@@ -175,10 +175,14 @@ public final class Host {
         return bucket;
     }
 
+    /** A new client of any bucket's folder, which the caller closes. */
+    public S3Bucket open(BucketConfig config, String folder) {
+        return new S3Bucket(loop, config, folder, S3Bucket.TIMEOUT, decorator.route(loop));
+    }
+
     /** The marks are in the cluster's folder, and a backend's lies below that. */
     public CompletableFuture<Boolean> hasClusterLeftBucket() {
-        S3Bucket folder = new S3Bucket(
-                loop, node.bucket(), node.config().bucketFolder(null), S3Bucket.TIMEOUT, decorator.route(loop));
+        S3Bucket folder = open(node.bucket(), node.config().bucketFolder(null));
         return new MoveMarks(loop, folder).wasLeft().whenComplete((left, error) -> folder.close());
     }
 

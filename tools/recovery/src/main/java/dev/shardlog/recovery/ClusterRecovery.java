@@ -91,15 +91,10 @@ public final class ClusterRecovery {
         return assess().thenCompose(first -> archive.latestTimeline().thenCompose(latest -> {
             int timeline = Math.max(latest, latestSeenTimeline(first.state())) + 1;
             TimelineJump.requireRoomFor(timeline);
-            return claimFrom(latest + 1, timeline)
+            return archive.claimUpTo(timeline)
                     .thenCompose(claimed -> assess())
                     .thenCompose(last -> begin(timeline, last, nowMicros));
         }));
-    }
-
-    /** Readers stop at the first timeline that has no claim, so none is left out. */
-    private CompletableFuture<Done> claimFrom(int first, int last) {
-        return first > last ? Done.now() : archive.claim(first).thenCompose(done -> claimFrom(first + 1, last));
     }
 
     /** The bucket may be an old copy, which lacks the claims of earlier recoveries. */

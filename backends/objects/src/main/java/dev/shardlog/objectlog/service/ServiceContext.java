@@ -36,6 +36,11 @@ public record ServiceContext(
         this(loop, bucket, registry, presence, tuning, loop.worker("compaction"), new Offload(loop));
     }
 
+    /** The same service, at work in another bucket. */
+    public ServiceContext in(Bucket other) {
+        return new ServiceContext(loop, other, registry, presence, tuning, copier, offload);
+    }
+
     /** Copies or checks so many bytes, off the loop if that takes longer than two hops between threads. */
     public <T> CompletableFuture<T> copy(long bytes, Supplier<T> task) {
         return offload.run(bytes <= INLINE_COPY_BYTES ? 0 : bytes, task);

@@ -108,7 +108,7 @@ public final class SparePacker {
         this.log = log;
         this.period = period;
         this.names = new PackNames(context, log);
-        this.store = new SpareStore(context, names);
+        this.store = new SpareStore(context, names::file);
         this.survey = new SpareSurvey(context, store, names, log);
         this.sweeper = new PackSweeper(context, Keys.SPARES);
         this.failures = new CleanupFailures(loop);

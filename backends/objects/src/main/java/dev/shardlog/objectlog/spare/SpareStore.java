@@ -2,6 +2,7 @@ package dev.shardlog.objectlog.spare;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.loglet.SegmentId;
@@ -39,7 +40,7 @@ final class SpareStore {
 
     private final ServiceContext context;
     private final BucketQueue store;
-    private final PackNames names;
+    private final Function<Keys.Pack, CompletableFuture<Done>> beforePut;
     private final long packBytes;
 
     /** Lets a few full packs be in hand at once, or many small ones. */
@@ -48,8 +49,8 @@ final class SpareStore {
     /** The last block of a pack may be far larger than a pack should be. */
     private final MemoryQueue memory;
 
-    SpareStore(ServiceContext context, PackNames names) {
-        this.names = names;
+    SpareStore(ServiceContext context, Function<Keys.Pack, CompletableFuture<Done>> beforePut) {
+        this.beforePut = beforePut;
         this.context = context;
         this.store = context.queue(CALLS_AT_ONCE);
         this.packBytes =
@@ -65,17 +66,21 @@ final class SpareStore {
 
     /** The packs of each segment. A late listing shows fewer than there are. */
     CompletableFuture<Map<SegmentId, List<Sized>>> list(int shard) {
-        return list(Keys.packs(Keys.SPARES, shard))
+        return list(store, shard);
+    }
+
+    static CompletableFuture<Map<SegmentId, List<Sized>>> list(Bucket store, int shard) {
+        return list(store, Keys.packs(Keys.SPARES, shard))
                 .thenApply(packs -> packs.stream()
                         .collect(
                                 Collectors.groupingBy(each -> each.pack().first(), TreeMap::new, Collectors.toList())));
     }
 
     CompletableFuture<List<Sized>> list(SegmentId segment) {
-        return list(Keys.sparesOf(segment));
+        return list(store, Keys.sparesOf(segment));
     }
 
-    private CompletableFuture<List<Sized>> list(String prefix) {
+    private static CompletableFuture<List<Sized>> list(Bucket store, String prefix) {
         return store.listAll(prefix, "")
                 .thenApply(items -> items.stream()
                         .flatMap(item -> Keys.parsePack(item.key()).map(pack -> new Sized(pack, item.size())).stream())
@@ -200,7 +205,7 @@ final class SpareStore {
                     blocks.forEach(block -> block.copyTo(contents));
                     return contents.array();
                 })
-                .thenCompose(contents -> names.file(pack).thenCompose(filed -> store.put(pack.key(), contents)))
+                .thenCompose(contents -> beforePut.apply(pack).thenCompose(filed -> store.put(pack.key(), contents)))
                 .exceptionally(error -> {
                     throw new Failure(Failure.Kind.OVERLOADED, Failure.of(error).getMessage());
                 })

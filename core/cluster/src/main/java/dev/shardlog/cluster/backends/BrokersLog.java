@@ -122,20 +122,8 @@ public final class BrokersLog implements ReleasedLog {
                                             .noneMatch(segment -> state.backend(segment.backend())
                                                             .servedBy()
                                                     == Role.BROKER)
-                                    || told.filter(latest -> isInChain(latest, chain))
-                                            .isPresent()));
+                                    || told.filter(latest -> latest.isIn(chain)).isPresent()));
         });
-    }
-
-    /** Whether the mark is the present owner's, and no write below it lies in a segment that the chain has yet to take. */
-    private static boolean isInChain(Released released, Chain chain) {
-        Mark mark = released.mark();
-        Segment segment = chain.find(mark.segment());
-        return segment != null
-                && segment.checkpointed()
-                && segment.id().epoch() == chain.epoch()
-                && mark.position() == released.tail()
-                && mark.position() <= segment.endPosition().orElse(Long.MAX_VALUE);
     }
 
     private static <T> CompletableFuture<Optional<T>> ifAnswered(CompletableFuture<T> call) {

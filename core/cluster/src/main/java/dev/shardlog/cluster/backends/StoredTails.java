@@ -4,7 +4,9 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Mark;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
@@ -42,7 +44,17 @@ public final class StoredTails {
     public record AskMark(int shard) implements Request<Released> {}
 
     /** @param tail beyond the mark while a link is on its way */
-    public record Released(Mark mark, long tail) {}
+    public record Released(Mark mark, long tail) {
+        /** Whether the mark is the present owner's, and no write below it lies in a segment that the chain has yet to take. */
+        public boolean isIn(Chain chain) {
+            Segment segment = chain.find(mark.segment());
+            return segment != null
+                    && segment.checkpointed()
+                    && segment.id().epoch() == chain.epoch()
+                    && mark.position() == tail
+                    && mark.position() <= segment.endPosition().orElse(Long.MAX_VALUE);
+        }
+    }
 
     /** A node may have reached only one member, or the others that it reached may have restarted. */
     private static final Duration LAST_WITNESS = Duration.ofMillis(200);

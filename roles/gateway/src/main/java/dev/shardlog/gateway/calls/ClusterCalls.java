@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.calls;
 
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
@@ -68,6 +69,9 @@ public interface ClusterCalls {
 
     /** Completes if a writer can append and read on a backend within {@code limit}. */
     CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit);
+
+    /** Has a service of {@code objects} try a bucket as the mirror. */
+    CompletableFuture<Mirror.Tried> tryMirror(Address service, byte[] description, Duration timeout);
 
     /** What each metadata member that is not at work waits for. It needs no leader. */
     CompletableFuture<Map<Address, String>> metadataWaits();

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.calls;
 
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
@@ -110,6 +111,11 @@ public final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit) {
         return network.call(writer, new Preflight(backend, (int) limit.toMillis()), limit.plusSeconds(1));
+    }
+
+    @Override
+    public CompletableFuture<Mirror.Tried> tryMirror(Address service, byte[] description, Duration timeout) {
+        return network.direct().call(service, new Mirror.Try(description), timeout);
     }
 
     @Override

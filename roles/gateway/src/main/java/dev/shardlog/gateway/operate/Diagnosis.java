@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.client.api.MirrorView;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
@@ -91,7 +92,12 @@ final class Diagnosis {
                 LayoutViews.of(state, conditions()),
                 nodes,
                 ConsumerEndpoints.views(state, survey.tails()),
+                mirror().orElse(null),
                 survey.atMicros());
+    }
+
+    private Optional<MirrorView> mirror() {
+        return MirrorHealth.of(state, conditions(), survey.atMicros());
     }
 
     private Switching.BackendView view(BackendSpec backend) {
@@ -180,6 +186,7 @@ final class Diagnosis {
         ArchiveDoubt.reason(state).ifPresent(reasons::add);
         reasons.addAll(archiveTrouble());
         reasons.addAll(exposure());
+        mirror().flatMap(mirror -> MirrorHealth.trouble(state, mirror)).ifPresent(reasons::add);
         List<Integer> away = shardsWhere(this::hasFallenBack);
         if (!away.isEmpty()) {
             reasons.add(describe(away) + " fell back to another backend");

@@ -1,5 +1,8 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.client.api.MirrorView;
+import java.util.Objects;
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
@@ -100,6 +103,13 @@ public final class Metrics {
                 status.unsearchable().size());
         gauges.set("rejected.writes", "Acknowledged writes in the log that were not applied", status.rejectedWrites());
         gauges.partial("rejected.writes", status.layout().isPartial());
+        MirrorView mirror = status.mirror();
+        if (mirror != null) {
+            gauges.set(
+                    "mirror.lag.millis",
+                    "Every older write is in the mirror; infinite until that is whole",
+                    Objects.<Number>requireNonNullElse(mirror.lagMillis(), Double.POSITIVE_INFINITY));
+        }
         switching(status.switching(), gauges);
         layout(status.layout(), gauges);
         for (ConsumerView consumer : status.consumers()) {

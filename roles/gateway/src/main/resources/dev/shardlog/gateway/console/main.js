@@ -34,6 +34,7 @@ function askForToken(why) {
 
 function showSilence(why) {
   byId("board").classList.add("stale");
+  byId("mirror").textContent = "";
   if (latest !== null) {
     drawTables({ ...latest, confirmed: false });
   }
@@ -47,11 +48,20 @@ function describeRejections({ layout, rejected_writes }) {
   return rejected_writes > 0 ? `${count(rejected_writes)} acknowledged writes were rejected` : "";
 }
 
+function describeMirror({ mirror }) {
+  if (!mirror) {
+    return "";
+  }
+  const lag = mirror.lag_millis ?? null;
+  return `mirror ${mirror.bucket}: ${lag === null ? "not whole yet" : `${Math.ceil(lag / 1000)} s behind`}`;
+}
+
 function draw(status) {
   byId("board").hidden = false;
   byId("cluster").textContent = status.cluster;
   showHealth(status.health.status, status.health.status, status.health.reasons);
   byId("board").classList.toggle("stale", !status.confirmed);
+  byId("mirror").textContent = describeMirror(status);
   byId("rejections").textContent = describeRejections(status);
   drawGrid(status);
   drawPlans(status);

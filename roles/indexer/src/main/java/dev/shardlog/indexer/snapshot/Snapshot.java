@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.snapshot;
 
+import java.util.Optional;
+import java.util.TreeSet;
 import static dev.shardlog.query.messages.ReplayMessages.UNREADABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -76,6 +78,22 @@ public record Snapshot(
                         .distinct()
                         .sorted()
                         .toList());
+    }
+
+    /** A manifest's key and those of its packs, without twins. Empty if the bucket lacks it, or it is damaged. */
+    public static CompletableFuture<Optional<Set<String>>> objectsOf(String manifest, Bucket bucket) {
+        return bucket.get(manifest)
+                .thenApply(found -> found.<Set<String>>map(bytes -> {
+                    Set<String> keys = new TreeSet<>(SnapshotManifest.decode(bytes).packKeys());
+                    keys.add(manifest);
+                    return keys;
+                }))
+                .exceptionally(error -> {
+                    if (!isLost(Failure.of(error))) {
+                        throw Failure.of(error);
+                    }
+                    return Optional.empty();
+                });
     }
 
     /** A damaged manifest must not stop the others' objects from being found. */

@@ -56,6 +56,7 @@ public final class BucketMove {
     /** A node that has not heard of the move may go on storing the metadata's archive. */
     private static final String ARCHIVE = "metadata/";
 
+    private static final int COPIES_AT_ONCE = 8;
     private static final int ATTEMPTS = 10;
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(30);
@@ -128,7 +129,7 @@ public final class BucketMove {
         this.target = target;
         this.formats = formats;
         this.acceptsLoss = acceptsLoss;
-        this.copy = new BucketCopy(loop, source.of(null), target.of(null));
+        this.copy = new BucketCopy(loop, source.of(null), target.of(null), COPIES_AT_ONCE);
     }
 
     public long copiedBytes() {
@@ -338,7 +339,7 @@ public final class BucketMove {
         return Futures.all(labels.stream()
                 .flatMap(label -> Stream.ofNullable(label.backend()))
                 .map(backend -> retry(() -> metadata.sync().thenCompose(state -> fence(state, backend)))
-                        .thenCompose(new BucketCopy(loop, source.of(backend), target.of(backend))::copyAll))
+                        .thenCompose(new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE)::copyAll))
                 .toList());
     }
 

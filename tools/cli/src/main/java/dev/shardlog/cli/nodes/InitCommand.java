@@ -1,5 +1,10 @@
 package dev.shardlog.cli.nodes;
 
+import dev.shardlog.host.FolderDisk;
+import dev.shardlog.node.config.OutsideBucket;
+import dev.shardlog.node.recovery.FoundMirror;
+import dev.shardlog.runtime.Failure;
+import picocli.CommandLine.Mixin;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.node.config.Authority;
@@ -24,10 +29,41 @@ public final class InitCommand extends CliCommand {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where to write the folders.")
     private Path dir;
 
+    @Option(names = "--promote", description = "Fence the mirror in FILE's bucket, and make the cluster from it.")
+    private boolean promotes;
+
+    @Mixin
+    private PromoteOptions promotion = new PromoteOptions();
+
+    private Blueprint create(Description wanted, PrintWriter out) throws IOException {
+        OutsideBucket bucket = wanted.bucket();
+        if (!promotes) {
+            if (promotion.isAnyGiven()) {
+                throw Failure.invalid("--mirror and --accept-loss need --promote");
+            }
+            Blueprint blueprint = wanted.blueprint();
+            blueprint.create(dir);
+            return blueprint;
+        }
+        if (bucket == null) {
+            throw Failure.invalid("--promote needs the mirror's 'bucket' in " + description);
+        }
+        PromoteOptions.Promoted promoted = promotion.promote(
+                bucket,
+                mark -> {
+                    Blueprint blueprint = wanted.orElse(FoundMirror.optionsOf(mark)).blueprint();
+                    blueprint.requireNewFolders(dir);
+                    FolderDisk.createDurably(dir.toAbsolutePath());
+                    return blueprint;
+                },
+                out);
+        promoted.blueprint().create(dir, promoted.inherited());
+        return promoted.blueprint();
+    }
+
     @Override
     protected void run(PrintWriter out) throws IOException {
-        Blueprint blueprint = Description.read(description).blueprint();
-        blueprint.create(dir);
+        Blueprint blueprint = create(Description.read(description), out);
         Path token = dir.resolve(Blueprint.TOKEN_FILE);
         PrivateFiles.replace(token, blueprint.token() + "\n");
         PrivateFiles.replaceReadable(

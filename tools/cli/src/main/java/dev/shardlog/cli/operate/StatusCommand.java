@@ -1,5 +1,6 @@
 package dev.shardlog.cli.operate;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cli.common.CliCommand;
@@ -81,6 +82,7 @@ public final class StatusCommand extends CliCommand {
                 .plans()
                 .forEach(plan -> out.println(
                         "Order " + plan.order() + " to " + plan.to() + ": " + Progress.describe(plan) + "."));
+        Optional.ofNullable(status.mirror()).map(MirrorCommand::describe).ifPresent(out::println);
         printUnlessEmpty("Moving", status.moving(), out);
         printUnlessEmpty("Fallen back", status.switching().fallenBack(), out);
         printUnlessEmpty("Unwritable", status.unwritable(), out);

@@ -1,5 +1,8 @@
 package dev.shardlog.node.config;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.metadata.MetadataTuning;
 import static dev.shardlog.node.config.ClusterOptions.BROKERS;
 import static dev.shardlog.node.config.ClusterOptions.OBJECTS;
 import static dev.shardlog.node.config.YamlFiles.check;
@@ -52,13 +55,21 @@ public final class Blueprint {
     private record Seat(String name, Site site, int port, int httpPort) {}
 
     private final ClusterOptions options;
-    private final String id = Secrets.random(ID_BYTES);
+    private final String id;
     private final Secrets secrets;
     private final List<Seat> seats;
     private final List<NodeConfig> nodes;
 
+    /** The state that the metadata members begin with, in place of an empty one, and its Raft term. */
+    public record Inherited(ClusterState state, int term) {}
+
     /** The bucket is an outside one, or null for the bundled store. */
     public Blueprint(ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside) {
+        this(Secrets.random(ID_BYTES), options, sites, outside);
+    }
+
+    private Blueprint(String id, ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside) {
+        this.id = id;
         check(
                 (outside == null) == (options.objectStores() > 0),
                 "object_stores",
@@ -81,6 +92,19 @@ public final class Blueprint {
         return new Blueprint(options, sites, outside);
     }
 
+    /** The same cluster, on a folder that this bucket has already. */
+    public Blueprint in(OutsideBucket bucket, String folder) {
+        return new Blueprint(folder, options, seats.stream().map(Seat::site).toList(), bucket);
+    }
+
+    public ClusterOptions options() {
+        return options;
+    }
+
+    public Command.Create firstCommand() {
+        return firstCommand(id, options, seats.stream().collect(Collectors.toMap(Seat::name, Seat::site)));
+    }
+
     public List<NodeConfig> nodes() {
         return nodes;
     }
@@ -93,20 +117,32 @@ public final class Blueprint {
         return dir.resolve(node).resolve(NodeConfig.FILE_NAME);
     }
 
-    /** Writes a folder for each node. It never touches one that exists. */
-    public void create(Path dir) throws IOException {
+    public void requireNewFolders(Path dir) {
         for (NodeConfig node : nodes) {
             if (Files.exists(dir.resolve(node.name()))) {
                 throw Failure.conflict(dir.resolve(node.name()) + " exists already; a new cluster needs new folders");
             }
         }
-        Command.Create first =
-                firstCommand(id, options, seats.stream().collect(Collectors.toMap(Seat::name, Seat::site)));
+    }
+
+    public void create(Path dir) throws IOException {
+        create(dir, null);
+    }
+
+    /** Writes a folder for each node. It never touches one that exists. */
+    public void create(Path dir, @Nullable Inherited inherited) throws IOException {
+        requireNewFolders(dir);
+        Command.Create first = firstCommand();
         Authority authority = options.tls() ? Authority.create(dir) : null;
         for (NodeConfig node : nodes) {
             Path home = dir.resolve(node.name());
             try (DataFolder data = DataFolder.claim(home.resolve(DATA_FOLDER), node)) {
-                Roles.create(node, data, first);
+                if (inherited == null) {
+                    Roles.create(node, data, first);
+                } else if (node.role() == Role.METADATA) {
+                    new MemberDisks(Map.of(node.name(), data.disk()), MetadataTuning.DEFAULT)
+                            .write(inherited.state(), inherited.term());
+                }
             }
             write(dir, node, secrets, authority);
         }

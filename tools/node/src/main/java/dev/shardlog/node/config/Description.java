@@ -38,6 +38,13 @@ public record Description(
         return YamlFiles.read(file, Description.class);
     }
 
+    /** The same, with these options where it gives none. */
+    public Description orElse(Map<String, String> defaults) {
+        Map<String, String> all = new TreeMap<>(defaults);
+        all.putAll(requireNonNullElse(options, Map.of()));
+        return new Description(all, bucket, hosts);
+    }
+
     public Blueprint blueprint() {
         List<Site> sites = new ArrayList<>();
         for (Machine machine : hosts) {

@@ -1,5 +1,7 @@
 package dev.shardlog.node.config;
 
+import java.util.Map;
+import tools.jackson.core.type.TypeReference;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.BucketConfig;
@@ -30,6 +32,20 @@ public record OutsideBucket(
 
     public static OutsideBucket read(Path file) {
         return YamlFiles.read(file, OutsideBucket.class);
+    }
+
+    /** Reads the same from JSON or YAML, in which no variable is replaced. */
+    public static OutsideBucket parse(byte[] text) {
+        return YamlFiles.parse(text, OutsideBucket.class);
+    }
+
+    /** The form for {@link #parse}, as JSON's values. */
+    public Map<String, Object> byKey() {
+        return YamlFiles.YAML.convertValue(this, new TypeReference<Map<String, Object>>() {});
+    }
+
+    public BucketConfig config() {
+        return place().with(keys, Path.of(""));
     }
 
     /** Whether a node's files name this bucket, with these keys. */

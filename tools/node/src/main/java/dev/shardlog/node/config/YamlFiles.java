@@ -68,6 +68,10 @@ final class YamlFiles {
         }
     }
 
+    static <T> T parse(byte[] text, Class<T> type) {
+        return explained("", () -> YAML.readValue(text, type));
+    }
+
     /** It replaces variables after parsing, so their values need no quoting. A key whose value they leave empty is dropped. */
     private static JsonNode expanded(JsonNode node, Path file, Map<String, String> environment) {
         if (node instanceof ObjectNode object) {

@@ -77,11 +77,24 @@ public final class LocalCluster {
     public static LocalCluster create(
             Path dir, ClusterOptions options, @Nullable OutsideBucket bucket, Lifetime lifetime) throws IOException {
         Blueprint blueprint = Blueprint.onLoopback(options, bucket);
+        prepare(dir, blueprint);
+        return create(dir, blueprint, null, lifetime);
+    }
+
+    /** Makes the folder, unless one of the cluster's ports is in use. */
+    public static void prepare(Path dir, Blueprint blueprint) throws IOException {
         blueprint.nodes().forEach(NodeProcesses::requireFreePorts);
         FolderDisk.createDurably(dir.toAbsolutePath());
+    }
+
+    /** Fills a folder that has been {@linkplain #prepare prepared}. */
+    public static LocalCluster create(
+            Path dir, Blueprint blueprint, Blueprint.@Nullable Inherited inherited, Lifetime lifetime)
+            throws IOException {
+        ClusterOptions options = blueprint.options();
         LocalCluster cluster = new LocalCluster(dir, lifetime);
         try (FileChannel _ = cluster.lock()) {
-            blueprint.create(cluster.dir);
+            blueprint.create(cluster.dir, inherited);
             List<Entry> nodes = blueprint.nodes().stream()
                     .map(node -> cluster.entry(node, null))
                     .toList();

@@ -1,5 +1,8 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.archive.mirror.MirrorContext;
+import dev.shardlog.archive.mirror.MirrorKeeper;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.archive.ArchiveTuning;
@@ -60,14 +63,21 @@ final class ObjectLogRole {
                     bucket.presence(),
                     ObjectTuning.DEFAULT.withMemory(HeapPlan.OF_THIS_PROCESS.objectBytes()));
             if (backend.equals(ClusterOptions.OBJECTS)) {
+                Backends backends = new Backends(host, host.zone());
                 service.keepSpareOf(
-                        new BrokersLog(
-                                host.loop(),
-                                host.network(),
-                                metadata,
-                                host.presence(),
-                                new Backends(host, host.zone())),
+                        new BrokersLog(host.loop(), host.network(), metadata, host.presence(), backends),
                         SparePacker.PERIOD);
+                MirrorContext mirroring = new MirrorContext(
+                        host.loop(),
+                        host.network(),
+                        metadata,
+                        backends,
+                        bucket,
+                        new S3MirrorAccess(node, host),
+                        service::copyIn,
+                        Snapshot::objectsOf,
+                        ArchiveTuning.DEFAULT);
+                service.reportThrough(new MirrorKeeper(mirroring, host.presence())::describe);
             }
             return service;
         });

@@ -1,0 +1,189 @@
+package dev.shardlog.objectlog.spare;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.LogCopy;
+import dev.shardlog.loglet.ReleasedLog.Part;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.service.ServiceContext;
+import dev.shardlog.objectlog.spare.SpareStore.Sized;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The log in a mirror. Its packs are spare packs, so a promoted cluster reads and cleans them up as its own. */
+public final class MirrorPacks implements LogCopy {
+    /** An ended segment is packed again if it has so many packs more than it needs. */
+    private static final int SPARE_PACKS = 8;
+
+    private final Loop loop;
+    private final SpareStore store;
+
+    /** By shard, how many offsets of each segment have been read back. */
+    private final Map<Integer, Map<SegmentId, Long>> lengths = new HashMap<>();
+
+    /** By shard, those lengths as of the last tidying. Listings have had the time since to show them. */
+    private final Map<Integer, Map<SegmentId, Long>> due = new HashMap<>();
+
+    private final Set<Integer> adopted = new HashSet<>();
+    private long copiedBytes;
+    private boolean stopped;
+
+    /** @param context with the mirror for its bucket */
+    public MirrorPacks(ServiceContext context) {
+        this.loop = context.loop();
+        this.store = new SpareStore(context, pack -> Done.now());
+    }
+
+    /** By a listing, how many offsets a reader would find of each segment of a shard. */
+    public static CompletableFuture<Map<SegmentId, Long>> listedIn(Bucket mirror, int shard) {
+        return SpareStore.list(mirror, shard).thenApply(MirrorPacks::lengthsOf);
+    }
+
+    private static Map<SegmentId, Long> lengthsOf(Map<SegmentId, List<Sized>> packs) {
+        Map<SegmentId, Long> listed = new TreeMap<>();
+        packs.forEach((id, own) -> PackReach.last(own, 0)
+                .ifPresent(last -> listed.put(id, last.pack().next())));
+        return listed;
+    }
+
+    @Override
+    public void assume(SegmentId segment, long length) {
+        lengthsIn(segment.shard()).merge(segment, length, Math::max);
+    }
+
+    private Map<SegmentId, Long> lengthsIn(int shard) {
+        return lengths.computeIfAbsent(shard, first -> new TreeMap<>());
+    }
+
+    private long lengthOf(SegmentId segment) {
+        return lengthsIn(segment.shard()).getOrDefault(segment, 0L);
+    }
+
+    @Override
+    public CompletableFuture<Done> extend(int shard, List<Part> parts) {
+        lengthsIn(shard).keySet().retainAll(parts.stream().map(Part::id).collect(Collectors.toSet()));
+        CompletableFuture<Done> packed = new CompletableFuture<>();
+        loop.when(adopt(shard, parts), done -> packOn(new ArrayDeque<>(parts), packed), packed::completeExceptionally);
+        return packed;
+    }
+
+    /** An earlier run may have copied much that no mark names. */
+    private CompletableFuture<?> adopt(int shard, List<Part> parts) {
+        if (adopted.contains(shard)) {
+            return Done.now();
+        }
+        return store.list(shard)
+                .thenCompose(listed -> {
+                    Map<SegmentId, Long> reach = lengthsOf(listed);
+                    return Futures.all(parts.stream()
+                            .map(Part::id)
+                            .filter(id -> reach.getOrDefault(id, 0L) > lengthOf(id))
+                            .map(id -> store.checkedLength(listed.getOrDefault(id, List.of()))
+                                    .thenAccept(length -> assume(id, length)))
+                            .toList());
+                })
+                .thenRun(() -> adopted.add(shard));
+    }
+
+    /** Stores one pack after another. A chain of futures would grow with the backlog. */
+    private void packOn(Deque<Part> left, CompletableFuture<Done> packed) {
+        while (!left.isEmpty()
+                && lengthOf(left.getFirst().id()) >= left.getFirst().length()) {
+            left.removeFirst();
+        }
+        if (left.isEmpty()) {
+            packed.complete(Done.DONE);
+        } else if (stopped) {
+            packed.completeExceptionally(Failure.conflict("this service no longer keeps the mirror"));
+        } else {
+            Part part = left.getFirst();
+            long from = lengthOf(part.id());
+            loop.when(
+                    store.copy(part, from, part.length()),
+                    stored -> {
+                        copiedBytes += stored.bytes();
+                        // An earlier pack may have been found missing meanwhile.
+                        if (lengthOf(part.id()) >= from) {
+                            assume(part.id(), stored.pack().next());
+                        }
+                        packOn(left, packed);
+                    },
+                    failure -> packed.completeExceptionally(new Failure(
+                            failure.kind(), "cannot copy segment " + part.id() + ": " + failure.getMessage())));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Tidied> tidy(int shard, List<Part> ended, Predicate<SegmentId> isDead) {
+        Map<SegmentId, Long> stored = new TreeMap<>(lengthsIn(shard));
+        return store.list(shard).thenCompose(listed -> {
+            Map<SegmentId, Long> expected = requireNonNullElse(due.put(shard, stored), Map.of());
+            if (forgetLost(expected, lengthsOf(listed))) {
+                due.remove(shard);
+                return completedFuture(new Tidied(List.of(), true));
+            }
+            List<String> needless = new ArrayList<>();
+            listed.forEach((id, packs) -> {
+                if (isDead.test(id)) {
+                    packs.forEach(each -> needless.add(each.pack().key()));
+                }
+            });
+            CompletableFuture<?> joined = Done.now();
+            for (Part part : ended) {
+                if (isInPieces(listed.getOrDefault(part.id(), List.of()))) {
+                    joined = joined.thenCompose(done -> join(part, needless));
+                }
+            }
+            return joined.thenApply(done -> new Tidied(needless, false));
+        });
+    }
+
+    private boolean forgetLost(Map<SegmentId, Long> expected, Map<SegmentId, Long> listed) {
+        List<SegmentId> lost = expected.keySet().stream()
+                .filter(id -> listed.getOrDefault(id, 0L) < Math.min(expected.getOrDefault(id, 0L), lengthOf(id)))
+                .toList();
+        lost.forEach(id -> lengthsIn(id.shard()).put(id, listed.getOrDefault(id, 0L)));
+        return !lost.isEmpty();
+    }
+
+    private boolean isInPieces(List<Sized> packs) {
+        long bytes = packs.stream().mapToLong(Sized::bytes).sum();
+        return packs.size() > SPARE_PACKS * (1 + 2 * bytes / store.packBytes());
+    }
+
+    /** The pieces are as good as before if this fails. */
+    private CompletableFuture<?> join(Part part, List<String> needless) {
+        return stopped
+                ? Done.now()
+                : SpareProof.run(loop, store, part).thenApply(needless::addAll).exceptionally(error -> {
+                    var _ = Failure.of(error);
+                    return false;
+                });
+    }
+
+    @Override
+    public long copiedBytes() {
+        return copiedBytes;
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+    }
+}

@@ -1,0 +1,260 @@
+package dev.shardlog.archive.mirror;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.archive.MirrorMarks;
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.BucketCopy;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Mirror;
+import dev.shardlog.cluster.MirrorProgress;
+import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One service's part in keeping the mirror. It tries the buckets that operators name, and takes the claim when its holder is down or
+ * gets nowhere. It does nothing until a mirror is ordered, and no write waits for it.
+ */
+public final class MirrorKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorKeeper.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    /** Besides a period, how long the holder may go without a commit. */
+    private static final Duration PATIENCE = Duration.ofSeconds(12);
+
+    /** The bucket of one order. */
+    private record Opened(long since, Mirror mirror, byte[] description, MirrorAccess.Folder folder) {}
+
+    private final MirrorContext context;
+    private final Loop loop;
+    private final Metadata metadata;
+    private final MirrorAccess access;
+    private final Presence presence;
+
+    private @Nullable Worker worker;
+    private @Nullable Opened opened;
+    private @Nullable MirrorRun run;
+    private long runId;
+    private boolean ticking;
+    private long seenProgress;
+    private long seenAwakeNs;
+    private String trouble = "";
+    private long troubleSinceNs;
+
+    public MirrorKeeper(MirrorContext context, Presence presence) {
+        this.context = context;
+        this.loop = context.loop();
+        this.metadata = context.metadata();
+        this.access = context.access();
+        this.presence = presence;
+        context.network().serve(Mirror.Try.class, asked -> tryOut(asked.description()));
+        metadata.onChange(this::wake);
+        wake();
+    }
+
+    /** Adds what it knows to one of the node's reports. */
+    public Condition describe(Condition condition) {
+        Map<String, Long> figures = new TreeMap<>();
+        if (run != null) {
+            figures.put(Condition.MIRROR_COPIED_BYTES, run.copiedBytes());
+            run.lag().ifPresent(lag -> figures.put(Condition.MIRROR_LAG_MILLIS, lag.toMillis()));
+        }
+        Optional<String> problem =
+                Optional.of(trouble).filter(words -> !words.isEmpty() && loop.hasElapsed(troubleSinceNs, PATIENCE));
+        return condition.with(
+                figures,
+                problem.map(words -> "the mirror waits: " + words).stream().toList());
+    }
+
+    /** The same bucket is taken up where it was left, unless it has been promoted. */
+    private CompletableFuture<Mirror.Tried> tryOut(byte[] description) {
+        MirrorAccess.Place place = access.placeOf(description);
+        return metadata.sync()
+                .thenCompose(state -> Mirror.lastOf(state)
+                        .filter(last -> !Collections.disjoint(last.addresses(), place.addresses()))
+                        .map(last -> in(description, last.folder(), folder -> new MirrorMarks(loop, folder).isFenced())
+                                .thenApply(fenced -> fenced ? newFolder() : last.folder()))
+                        .orElseGet(() -> completedFuture(newFolder())))
+                .thenCompose(name -> in(description, name, this::prove)
+                        .thenApply(fit -> new Mirror.Tried(
+                                new Mirror(name, place.bucket(), place.addresses()), access.seal(description))))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.isTransient() ? failure : Failure.invalid(failure.getMessage());
+                });
+    }
+
+    private String newFolder() {
+        return HexFormat.of().toHexDigits(loop.random().nextLong());
+    }
+
+    private CompletableFuture<Done> prove(Bucket folder) {
+        BucketCopy copy = new BucketCopy(loop, context.source(), folder, 1);
+        return copy.tryTarget(presence.name())
+                .thenCompose(fit -> copy.proveTarget())
+                .thenApply(one -> Done.DONE);
+    }
+
+    private <T> CompletableFuture<T> in(byte[] description, String name, Function<Bucket, CompletableFuture<T>> work) {
+        MirrorAccess.Folder folder = access.open(description, name);
+        return work.apply(folder.bucket())
+                .whenComplete((result, error) -> folder.close().run());
+    }
+
+    private void wake() {
+        if (!ticking && Mirror.since(metadata.state()) > 0) {
+            ticking = true;
+            loop.execute(this::tick);
+        }
+    }
+
+    private void tick() {
+        ClusterState state = metadata.state();
+        if (opened != null && opened.since() != Mirror.since(state)) {
+            close(opened);
+        }
+        if (Mirror.since(state) == 0) {
+            trouble = "";
+            ticking = false;
+            return;
+        }
+        loop.when(
+                Done.now().thenCompose(now -> {
+                    CompletableFuture<?> step = nextStep(state);
+                    return step == null ? loop.sleep(TICK) : step.thenApply(done -> Done.DONE);
+                }),
+                done -> loop.execute(this::tick),
+                failure -> loop.after(giveUpIfDue(failure).thenCompose(done -> loop.sleep(PAUSE)), this::tick));
+    }
+
+    private void close(Opened old) {
+        stopRun();
+        old.folder().close().run();
+        opened = null;
+    }
+
+    private void stopRun() {
+        if (run != null) {
+            run.stop();
+            run = null;
+        }
+    }
+
+    private @Nullable CompletableFuture<?> nextStep(ClusterState state) {
+        MirrorProgress progress = MirrorProgress.of(state);
+        if (seenProgress != MirrorProgress.versionIn(state)) {
+            seenProgress = MirrorProgress.versionIn(state);
+            seenAwakeNs = loop.awakeNs();
+            // The holder's own commits are no sign that its trouble is over, unless they count a mark.
+            trouble = run == null
+                            || run.lag()
+                                    .filter(lag -> lag.compareTo(PATIENCE) < 0)
+                                    .isPresent()
+                    ? ""
+                    : trouble;
+        }
+        if (progress.promoted() || progress.claim().run() != runId) {
+            stopRun();
+        }
+        if (progress.promoted()) {
+            trouble = "";
+            return null;
+        }
+        if (run == null) {
+            return isTurn(state, progress.claim()) ? claim(state, progress) : null;
+        }
+        byte[] sealed = Mirror.access(state);
+        return access.isCurrent(sealed)
+                ? run.nextStep(state, progress)
+                : metadata.commit(
+                        Mirror.reseal(state, access.seal(requireNonNull(opened).description())));
+    }
+
+    /** The keepers follow each other by name, so that two do not take the claim from each other in turn. */
+    private boolean isTurn(ClusterState state, MirrorProgress.Claim claim) {
+        List<String> keepers = Mirror.keepers(state).stream().map(Member::name).toList();
+        int own = keepers.indexOf(presence.name());
+        int holder = keepers.indexOf(claim.node());
+        if (own < 0 || own == holder) {
+            return own >= 0;
+        }
+        Duration wait = PAUSE.multipliedBy(2L * Math.floorMod(own - holder - 1, keepers.size()));
+        return loop.hasBeenAwake(
+                seenAwakeNs, holder < 0 ? wait : wait.plus(PATIENCE).plus(Mirror.period(state)));
+    }
+
+    private CompletableFuture<?> claim(ClusterState state, MirrorProgress progress) {
+        Opened bucket = open(state);
+        Bucket folder = bucket.folder().bucket();
+        int timeline = TimelineJump.timelineOf(state.version());
+        long last = timeline == progress.claim().timeline() ? progress.claim().number() : 0;
+        runId = loop.random().nextLong();
+        MirrorProgress claimed =
+                progress.claimedBy(new MirrorProgress.Claim(timeline, last + 1, presence.name(), runId));
+        worker = worker == null ? loop.worker("mirror") : worker;
+        MirrorRun next = new MirrorRun(context, worker, folder, timeline);
+        return new MirrorMarks(loop, folder)
+                .takeOver(timeline, last)
+                .thenCompose(open -> prove(folder))
+                .thenCompose(fit -> in(
+                        bucket.description(),
+                        MirrorMarks.DIRECTORY,
+                        directory ->
+                                MirrorMarks.enter(directory, bucket.mirror().folder())))
+                .thenCompose(entered -> metadata.commit(claimed.replacing(state)))
+                .thenCompose(committed -> next.resume(progress))
+                .thenRun(() -> run = next);
+    }
+
+    private Opened open(ClusterState state) {
+        if (opened == null) {
+            Mirror mirror = Mirror.of(state).orElseThrow();
+            byte[] description = access.unseal(Mirror.access(state));
+            opened = new Opened(Mirror.since(state), mirror, description, access.open(description, mirror.folder()));
+        }
+        return opened;
+    }
+
+    private CompletableFuture<?> giveUpIfDue(Failure failure) {
+        LOG.debug("the mirror waits: {}", failure.getMessage());
+        troubleSinceNs = trouble.isEmpty() ? loop.nowNs() : troubleSinceNs;
+        trouble = failure.getMessage();
+        ClusterState state = metadata.state();
+        boolean isPromoted = failure.label().equals(MirrorMarks.PROMOTED);
+        if (opened == null
+                || opened.since() != Mirror.since(state)
+                || !(isPromoted || failure.label().equals(MirrorMarks.LOST))) {
+            return Done.now();
+        }
+        LOG.warn("the mirror in bucket {} cannot go on: {}", opened.mirror().bucket(), trouble);
+        MirrorProgress progress = MirrorProgress.of(state);
+        // A run that has lost its bucket's marks must not go on before the lag says so.
+        return metadata.commit((isPromoted ? progress.fenced() : progress.noLongerWhole()).replacing(state))
+                .thenRun(this::stopRun)
+                .exceptionally(error -> {
+                    var _ = Failure.of(error);
+                    return null;
+                });
+    }
+}
