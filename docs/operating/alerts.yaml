@@ -87,6 +87,11 @@ groups:
         expr: max(shardlog_node_log_archive_lag_millis) > 300e3
         labels: {severity: ticket}
         annotations: {summary: "The brokers' log has not reached the bucket for 5 minutes."}
+      - alert: ShardlogMirrorFallsBehind
+        expr: max(shardlog_mirror_lag_millis) > 300e3
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The mirror lacks writes from over 5 minutes ago, or is not whole yet."}
       - alert: ShardlogRecoverablePointIsOld
         expr: max(shardlog_node_recoverable_age_millis) > 900e3
         labels: {severity: page}

@@ -1,13 +1,11 @@
 package dev.shardlog.objectlog;
 
-import java.util.function.UnaryOperator;
-import dev.shardlog.loglet.LogCopy;
-import dev.shardlog.objectlog.spare.MirrorPacks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Fitness;
+import dev.shardlog.loglet.LogCopy;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
@@ -43,6 +41,7 @@ import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadBlocks;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
+import dev.shardlog.objectlog.spare.MirrorPacks;
 import dev.shardlog.objectlog.spare.SparePacker;
 import dev.shardlog.objectlog.upload.UploadIntake;
 import dev.shardlog.runtime.Condition;
@@ -57,6 +56,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The order to keep a second bucket that is enough to start a cluster from. See docs/internals/mirror.md.
+ * The order to keep a second bucket that is enough to start a cluster from. See journal/mirror.md.
  *
  * <pre>
  * mirror/order       this record. It stays when the mirror is turned off, so that the same bucket can be taken up again

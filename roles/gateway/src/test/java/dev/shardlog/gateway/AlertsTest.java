@@ -2,6 +2,7 @@ package dev.shardlog.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.runtime.Condition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,8 @@ class AlertsTest {
                                 0L,
                                 "compaction_backlog_bytes",
                                 0L))));
+        served.change(cluster -> cluster.apply(Mirror.turnOn(
+                cluster.state, new Mirror.Tried(new Mirror("folder", "standby", List.of()), new byte[1]))));
         served.get("/products/_search");
         List<String> scraped = served.get("/metrics").text().lines().toList();
         String rules = Files.readString(MANUAL.resolve("alerts.yaml"));

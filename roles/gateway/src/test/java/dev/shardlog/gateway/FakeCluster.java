@@ -1,6 +1,5 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.cluster.Mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
@@ -14,6 +13,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.backends.BackendRegistry;

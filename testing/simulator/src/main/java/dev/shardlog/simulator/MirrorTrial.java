@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+
 /** A seed in which a mirror is kept under faults, and promoted at some moment while the old cluster goes on. */
 final class MirrorTrial {
     private final SimCluster cluster;
@@ -67,7 +68,8 @@ final class MirrorTrial {
 
     private void garble() {
         cluster.otherBucket().setChaos(0.05);
-        stage.until("the mirror's bucket loses replies", () -> cluster.otherBucket().setChaos(0));
+        stage.until(
+                "the mirror's bucket loses replies", () -> cluster.otherBucket().setChaos(0));
     }
 
     void run() {
@@ -103,7 +105,10 @@ final class MirrorTrial {
         shop.ifPresent(ApiClients::close);
         Map<Integer, Long> tails = clients.finish();
         world.runUntil(Duration.ofMinutes(2), List.of(tails, live), () -> live.hasReached(tails));
-        world.runUntil(Duration.ofMinutes(2), "the fence to be found", () -> mirror.progress().promoted());
+        world.runUntil(
+                Duration.ofMinutes(2),
+                "the fence to be found",
+                () -> mirror.progress().promoted());
         world.runFor(Duration.ofSeconds(20));
 
         SimCluster promoted = mirror.start(next, promotion);
@@ -147,7 +152,8 @@ final class MirrorTrial {
         ApiClients.awaitGreenHealth(promoted, http);
         http.await("POST /_refresh", "");
         JsonNode existing = http.await("GET /_mapping", "");
-        Collection<String> aliased = http.await("GET /_alias/" + ApiClients.ALIAS, "").propertyNames();
+        Collection<String> aliased =
+                http.await("GET /_alias/" + ApiClients.ALIAS, "").propertyNames();
         for (String index : replay.indexes()) {
             Map<String, Long> found =
                     existing.has(index) ? ApiClients.search(http, index, "{\"match_all\":{}}") : Map.of();

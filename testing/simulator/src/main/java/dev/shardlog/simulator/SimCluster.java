@@ -1,9 +1,6 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.metadata.MemberDisks;
-import dev.shardlog.recovery.MirrorPromotion;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.shardlog.bucket.Bucket;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ArchiveState;
@@ -27,7 +24,9 @@ import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.gateway.Gateway;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.metadata.MemberDisks;
 import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.recovery.MirrorPromotion;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -37,6 +36,8 @@ import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -300,7 +301,9 @@ public final class SimCluster {
             case COORDINATOR -> parts.startCoordinator();
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
-            case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), root, backend, new SimMirrorAccess(node, otherBucket));
+            case OBJECT_LOG ->
+                parts.startObjectLog(
+                        strayBuckets.getOrDefault(name, bucket), root, backend, new SimMirrorAccess(node, otherBucket));
             case INDEXER -> parts.startIndexer(strayBuckets.getOrDefault(name, bucket), root);
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
@@ -531,6 +534,10 @@ public final class SimCluster {
     /** Gives a node this bucket from its next start on. */
     public void setBucket(String name, SimBucket other) {
         strayBuckets.put(name, other);
+    }
+
+    Bucket folderFor(SimNode node) {
+        return bucket.view(node, root);
     }
 
     /** Where it keeps a mirror, if one is ordered. */

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+
 /** An operator who keeps a mirror of a cluster, notes all that its lag promises, and holds a promoted cluster to that. */
 public final class SimMirror {
     private static final Duration PAUSE = Duration.ofMillis(100);
@@ -35,6 +36,11 @@ public final class SimMirror {
 
     private long promisedMicros;
 
+    /** For a cluster whose writes no {@link History} knows. */
+    public SimMirror(SimCluster cluster) {
+        this(cluster, new History(cluster.state().shards().size()));
+    }
+
     /** It turns the mirror on. */
     public SimMirror(SimCluster cluster, History history) {
         this.cluster = cluster;
@@ -46,7 +52,9 @@ public final class SimMirror {
                 Duration.ofMillis(10),
                 () -> acked.put(
                         clock.wallMicros(),
-                        IntStream.range(0, history.shards()).mapToLong(history::ackedUntil).toArray()));
+                        IntStream.range(0, history.shards())
+                                .mapToLong(history::ackedUntil)
+                                .toArray()));
         turnOn();
         String folder = folder();
         cluster.watch(state -> Mirror.of(state)
@@ -57,9 +65,17 @@ public final class SimMirror {
 
     public void turnOn() {
         SimNode node = operator.node();
-        world.await(node.retry(PAUSE, () -> true, () -> operator.metadata().sync().thenCompose(state -> node.network()
-                .call(Mirror.keepers(state).getFirst().address(), new Mirror.Try(new byte[1]), Duration.ofSeconds(20))
-                .thenCompose(tried -> operator.metadata().commit(Mirror.turnOn(state, tried))))));
+        world.await(node.retry(
+                PAUSE,
+                () -> true,
+                () -> operator.metadata()
+                        .sync()
+                        .thenCompose(state -> node.network()
+                                .call(
+                                        Mirror.keepers(state).getFirst().address(),
+                                        new Mirror.Try(new byte[1]),
+                                        Duration.ofSeconds(20))
+                                .thenCompose(tried -> operator.metadata().commit(Mirror.turnOn(state, tried))))));
     }
 
     public String folder() {
@@ -89,7 +105,10 @@ public final class SimMirror {
     public CompletableFuture<MirrorPromotion.Result> promote(
             SimNode node, SimCluster.Shape shape, String backend, boolean acceptsLoss) {
         return new MirrorPromotion(
-                        node, cluster.otherBucket().view(node, folder() + "/"), MirrorPacks::listedIn, Snapshot::objectsOf)
+                        node,
+                        cluster.otherBucket().view(node, folder() + "/"),
+                        MirrorPacks::listedIn,
+                        Snapshot::objectsOf)
                 .run(SimCluster.firstCommand(shape, backend), acceptsLoss, node.wallMicros());
     }
 

@@ -4,6 +4,7 @@ import dev.shardlog.archive.mirror.MirrorAccess;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import java.util.List;
+
 /** Every description leads to the one other bucket, and has no keys to hide. */
 record SimMirrorAccess(SimNode node, SimBucket bucket) implements MirrorAccess {
     @Override

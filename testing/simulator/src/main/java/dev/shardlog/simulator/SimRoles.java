@@ -1,11 +1,10 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.archive.ArchiveTuning;
+import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.archive.mirror.MirrorAccess;
 import dev.shardlog.archive.mirror.MirrorContext;
 import dev.shardlog.archive.mirror.MirrorKeeper;
-import dev.shardlog.indexer.snapshot.Snapshot;
-import dev.shardlog.archive.ArchiveTuning;
-import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.broker.Broker;
 import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
@@ -26,6 +25,7 @@ import dev.shardlog.gateway.Gateway;
 import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.resources.IndexerTuning;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.log.LogTuning;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
@@ -153,7 +153,15 @@ public final class SimRoles {
         if (backend.equals(SimCluster.OBJECTS)) {
             service.keepSpareOf(new BrokersLog(node, network, metadata, presence, backends), SPARE_PERIOD);
             MirrorContext mirroring = new MirrorContext(
-                    node, network, metadata, backends, recoverable, mirrors, service::copyIn, Snapshot::objectsOf, ARCHIVE);
+                    node,
+                    network,
+                    metadata,
+                    backends,
+                    recoverable,
+                    mirrors,
+                    service::copyIn,
+                    Snapshot::objectsOf,
+                    ARCHIVE);
             service.reportThrough(new MirrorKeeper(mirroring, presence)::describe);
         }
     }

@@ -88,7 +88,7 @@ public final class StoppedCluster {
         ofMembers.keySet().retainAll(cluster.names(Role.METADATA));
         return new ClusterRecovery(
                         node,
-                        cluster.bucket().view(node),
+                        cluster.folderFor(node),
                         new MemberDisks(ofMembers, SimRoles.METADATA),
                         roles,
                         (name, joined) -> completedFuture(

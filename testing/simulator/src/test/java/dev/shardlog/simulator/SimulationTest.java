@@ -50,6 +50,14 @@ class SimulationTest {
                 .allMatch(run -> run.writes() > 0);
     }
 
+    @Test
+    void aPromotedMirrorHasAllThatItsLagHasPromised() {
+        assertThat(LongStream.range(0, 20)
+                        .parallel()
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_MIRRORS + nth)))
+                .allMatch(run -> run.writes() > 0);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {3, 16, 41, Simulation.FIRST_WITH_MOVES, Simulation.FIRST_WITH_DISASTERS})
     void aSeedReplays(long seed) {

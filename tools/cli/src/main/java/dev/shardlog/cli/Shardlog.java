@@ -1,7 +1,5 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.cli.nodes.PromoteCommand;
-import dev.shardlog.cli.operate.MirrorCommand;
 import dev.shardlog.cli.load.ExportCommand;
 import dev.shardlog.cli.load.LoadCommand;
 import dev.shardlog.cli.nodes.AddCommand;
@@ -10,6 +8,7 @@ import dev.shardlog.cli.nodes.CreateCommand;
 import dev.shardlog.cli.nodes.DownCommand;
 import dev.shardlog.cli.nodes.InitCommand;
 import dev.shardlog.cli.nodes.MoveBucketCommand;
+import dev.shardlog.cli.nodes.PromoteCommand;
 import dev.shardlog.cli.nodes.RecoverCommand;
 import dev.shardlog.cli.nodes.RollCommand;
 import dev.shardlog.cli.nodes.RunCommand;
@@ -22,6 +21,7 @@ import dev.shardlog.cli.operate.DrainCommand;
 import dev.shardlog.cli.operate.FallbackCommand;
 import dev.shardlog.cli.operate.HistoryCommand;
 import dev.shardlog.cli.operate.JobCommand;
+import dev.shardlog.cli.operate.MirrorCommand;
 import dev.shardlog.cli.operate.RemoveCommand;
 import dev.shardlog.cli.operate.SetCommand;
 import dev.shardlog.cli.operate.StatusCommand;

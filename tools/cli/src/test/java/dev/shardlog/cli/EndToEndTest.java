@@ -12,6 +12,7 @@ import dev.shardlog.client.api.Digest;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LogPage;
+import dev.shardlog.client.api.Status;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -231,6 +233,51 @@ class EndToEndTest {
             try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
                 assertHolds(api, acked, THERE_AND_BACK);
             }
+        }
+    }
+
+    @Test
+    @Tag("outside")
+    void aMirrorOnAnotherServerIsEnoughToStartFrom(@TempDir Path here, @TempDir Path there) throws Exception {
+        String small = " --metadata 1 --writers 1 --indexers 1 --port " + PORT;
+        Map<String, Ack> acked = new ConcurrentHashMap<>();
+        Path tokenFile = here.resolve("shop.token");
+        Terminal standby = new Terminal(there.resolve("cluster"));
+        try (Minio mirror = new Minio(there)) {
+            try (Minio own = new Minio(here)) {
+                terminal.succeeds("up --bucket " + describe(own, here) + " --shards " + SHARDS + small);
+                terminal.succeeds("token create shop --rights read,write --out " + tokenFile);
+                assertThat(terminal.fails("mirror --to " + describe(own, here))).contains("own bucket");
+                ClusterFile manifest = ClusterFile.read(dir);
+                try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+                    underLoad(client, acked, "mirror --to " + describe(mirror, there), "switch --to objects");
+                    awaitMirrored(client.http());
+                }
+                terminal.succeeds("down");
+            }
+
+            String promote = "promote --bucket " + describe(mirror, there) + small;
+            assertThat(standby.fails(promote + " --shards 9")).contains("has " + SHARDS + " shards");
+            assertThat(standby.succeeds(promote)).contains("every write that was acknowledged before");
+            standby.succeeds("up");
+            List<URI> urls = ClusterFile.read(there.resolve("cluster")).urls();
+            try (HttpApi api = new HttpApi(urls, Files.readString(tokenFile).strip())) {
+                await(api.refresh("products"));
+                assertThat(await(api.count("products", ""))).isEqualTo(acked.size());
+            }
+            assertThat(new Terminal(there.resolve("second")).fails(promote)).contains("its cluster has run");
+        } finally {
+            standby.run("down");
+        }
+    }
+
+    private static void awaitMirrored(HttpApi api) throws InterruptedException {
+        long writtenMicros = await(api.status()).at();
+        for (Status status = await(api.status());
+                status.mirror().lagMillis() == null
+                        || status.at() - 1000 * status.mirror().lagMillis() <= writtenMicros;
+                status = await(api.status())) {
+            Thread.sleep(200);
         }
     }
 

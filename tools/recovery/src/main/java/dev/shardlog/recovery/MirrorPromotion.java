@@ -1,5 +1,7 @@
 package dev.shardlog.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.archive.Archive;
 import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.archive.mirror.MirrorContext;
@@ -35,7 +37,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * One run of {@code promote}.
  *
@@ -83,7 +85,8 @@ public final class MirrorPromotion {
     /** Whether a cluster has run from this mirror, whose marks are then out of date. */
     public CompletableFuture<Boolean> hasRun() {
         return archive.read()
-                .thenApply(read -> read.filter(found -> !found.whole() || !found.state().members().isEmpty())
+                .thenApply(read -> read.filter(found ->
+                                !found.whole() || !found.state().members().isEmpty())
                         .isPresent());
     }
 
@@ -161,32 +164,40 @@ public final class MirrorPromotion {
                         SnapshotPointers.manifests(mark.state()).values().stream(),
                         Bases.of(mark.state()).all().stream().map(Base::manifest))
                 .toList();
-        return each(mark.state().shards(), shard -> packs.listedIn(folder, shard.number())
-                        .thenAccept(listed -> shard.chain().segments().forEach(segment -> {
-                            long found = listed.getOrDefault(segment.storedAs(), 0L);
-                            if (found < mark.lengthOf(segment)) {
-                                lacking.add("segment " + segment.storedAs() + ", from position "
-                                        + segment.positionAfter(found) + " of shard " + shard.number());
-                            }
-                        })))
-                .thenCompose(done -> each(snapshots, manifest -> manifests
-                        .objectsOf(manifest, folder)
-                        .thenAccept(found -> found.ifPresentOrElse(objects::addAll, () -> lacking.add(manifest)))))
+        return each(
+                        mark.state().shards(),
+                        shard -> packs.listedIn(folder, shard.number())
+                                .thenAccept(listed -> shard.chain().segments().forEach(segment -> {
+                                    long found = listed.getOrDefault(segment.storedAs(), 0L);
+                                    if (found < mark.lengthOf(segment)) {
+                                        lacking.add("segment " + segment.storedAs() + ", from position "
+                                                + segment.positionAfter(found) + " of shard " + shard.number());
+                                    }
+                                })))
+                .thenCompose(done -> each(
+                        snapshots,
+                        manifest -> manifests
+                                .objectsOf(manifest, folder)
+                                .thenAccept(
+                                        found -> found.ifPresentOrElse(objects::addAll, () -> lacking.add(manifest)))))
                 .thenCompose(done -> folder.listAll(SnapshotPointers.PREFIX, ""))
                 .thenCompose(listed -> {
                     listed.forEach(item -> objects.remove(item.key()));
-                    return each(objects, key -> folder.get(key, 0, 1).thenAccept(found -> {
-                        if (found.isEmpty()) {
-                            lacking.add(key);
-                        }
-                    }));
+                    return each(
+                            objects,
+                            key -> folder.get(key, 0, 1).thenAccept(found -> {
+                                if (found.isEmpty()) {
+                                    lacking.add(key);
+                                }
+                            }));
                 })
                 .thenApply(done -> lacking);
     }
 
     private static <T> CompletableFuture<?> each(Collection<T> items, Function<T, CompletableFuture<Void>> call) {
         CompletableFuture<?> all = Done.now();
-        for (List<T> some : items.stream().gather(Gatherers.windowFixed(CALLS_AT_ONCE)).toList()) {
+        for (List<T> some :
+                items.stream().gather(Gatherers.windowFixed(CALLS_AT_ONCE)).toList()) {
             all = all.thenCompose(before -> Futures.all(some.stream().map(call).toList()));
         }
         return all;

@@ -166,13 +166,10 @@ public final class MirrorKeeper {
         if (seenProgress != MirrorProgress.versionIn(state)) {
             seenProgress = MirrorProgress.versionIn(state);
             seenAwakeNs = loop.awakeNs();
-            // The holder's own commits are no sign that its trouble is over, unless they count a mark.
-            trouble = run == null
-                            || run.lag()
-                                    .filter(lag -> lag.compareTo(PATIENCE) < 0)
-                                    .isPresent()
-                    ? ""
-                    : trouble;
+            trouble = run == null ? "" : trouble;
+        }
+        if (run != null && run.lag().filter(lag -> lag.compareTo(PATIENCE.plus(Mirror.period(state))) < 0).isPresent()) {
+            trouble = "";
         }
         if (progress.promoted() || progress.claim().run() != runId) {
             stopRun();

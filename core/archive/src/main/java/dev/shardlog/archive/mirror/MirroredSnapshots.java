@@ -154,7 +154,7 @@ final class MirroredSnapshots {
                                 Optional.ofNullable(error).map(Failure::of).ifPresent(failures::add);
                                 return Done.DONE;
                             }),
-                    context.loop()::execute);
+                    context.loop());
         }
         return all.thenRun(() -> failures.stream().findFirst().ifPresent(failure -> {
             throw failure;
@@ -167,8 +167,8 @@ final class MirroredSnapshots {
             Pointer known = pointers.get(key);
             if (whole.contains(manifest) && (known == null || known.stored().version() <= now.version())) {
                 // A pointer that has since been marked as damaged speaks of the cluster's own bucket.
-                boolean isSame = known != null && known.manifest().equals(manifest);
-                pointers.put(key, new Pointer(isSame ? known.stored() : now, manifest, ElapsedTime.millis(state)));
+                Stored first = known != null && known.manifest().equals(manifest) ? known.stored() : now;
+                pointers.put(key, new Pointer(first, manifest, ElapsedTime.millis(state)));
             }
         });
     }

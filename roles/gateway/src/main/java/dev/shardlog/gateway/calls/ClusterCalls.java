@@ -1,10 +1,10 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.cluster.Mirror;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;

@@ -1,11 +1,11 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.cluster.Mirror;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.cluster.status.AskCondition;

@@ -1,9 +1,9 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.client.api.MirrorView;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.MirrorView;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;

@@ -108,7 +108,9 @@ public final class HealthEndpoint {
                 .<ObjectNode>valueToTree(health)
                 .put("cluster_name", ClusterEndpoints.CLUSTER_NAME)
                 .put("recoverable_age_millis", Diagnosis.recoverableAgeMillis(status))
-                .put("mirror_lag_millis", status.mirror() == null ? null : status.mirror().lagMillis())
+                .put(
+                        "mirror_lag_millis",
+                        status.mirror() == null ? null : status.mirror().lagMillis())
                 .put("timed_out", waiting)
                 .put("number_of_nodes", up.size())
                 .put(

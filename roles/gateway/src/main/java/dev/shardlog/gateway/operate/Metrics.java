@@ -1,13 +1,12 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.client.api.MirrorView;
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.LayoutView;
+import dev.shardlog.client.api.MirrorView;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;

@@ -16,6 +16,7 @@ import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+
 /** Turns the {@link Mirror} on and off. */
 public final class MirrorEndpoints {
     private static final Subjects SUBJECTS = Subjects.of("mirror");

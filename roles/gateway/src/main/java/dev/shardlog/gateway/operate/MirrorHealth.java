@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+
 /** What health says of the {@link Mirror}. */
 final class MirrorHealth {
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
@@ -43,14 +44,16 @@ final class MirrorHealth {
                     + " Stop this cluster, or run 'mirror --to' or 'mirror --off'");
         }
         long patienceMillis = Math.max(
-                LEAST_PATIENCE.toMillis(), PERIODS_OF_PATIENCE * Mirror.period(state).toMillis());
+                LEAST_PATIENCE.toMillis(),
+                PERIODS_OF_PATIENCE * Mirror.period(state).toMillis());
         if (lagMillis != null && lagMillis < patienceMillis) {
             return Optional.empty();
         }
-        return Optional.of(subject
-                + (lagMillis == null ? " is not whole yet" : " is " + lagMillis / 1000 + " s behind")
-                + (mirror.holdsCleanup()
-                        ? ""
-                        : ". Cleanup no longer waits for it, so it must start anew from later snapshots, which it does by itself"));
+        return Optional.of(
+                subject
+                        + (lagMillis == null ? " is not whole yet" : " is " + lagMillis / 1000 + " s behind")
+                        + (mirror.holdsCleanup()
+                                ? ""
+                                : ". Cleanup no longer waits for it, so it must start anew from later snapshots, which it does by itself"));
     }
 }

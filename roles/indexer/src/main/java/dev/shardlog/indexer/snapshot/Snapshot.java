@@ -1,7 +1,5 @@
 package dev.shardlog.indexer.snapshot;
 
-import java.util.Optional;
-import java.util.TreeSet;
 import static dev.shardlog.query.messages.ReplayMessages.UNREADABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -19,7 +17,9 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -84,7 +84,8 @@ public record Snapshot(
     public static CompletableFuture<Optional<Set<String>>> objectsOf(String manifest, Bucket bucket) {
         return bucket.get(manifest)
                 .thenApply(found -> found.<Set<String>>map(bytes -> {
-                    Set<String> keys = new TreeSet<>(SnapshotManifest.decode(bytes).packKeys());
+                    Set<String> keys =
+                            new TreeSet<>(SnapshotManifest.decode(bytes).packKeys());
                     keys.add(manifest);
                     return keys;
                 }))

@@ -339,7 +339,8 @@ public final class BucketMove {
         return Futures.all(labels.stream()
                 .flatMap(label -> Stream.ofNullable(label.backend()))
                 .map(backend -> retry(() -> metadata.sync().thenCompose(state -> fence(state, backend)))
-                        .thenCompose(new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE)::copyAll))
+                        .thenCompose(
+                                new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE)::copyAll))
                 .toList());
     }
 

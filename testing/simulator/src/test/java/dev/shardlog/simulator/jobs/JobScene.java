@@ -34,11 +34,19 @@ public final class JobScene {
     private int requests;
 
     public JobScene(long seed, Duration retention) {
-        world = new World(seed);
-        cluster = new SimCluster(world, new SimCluster.Shape(4, 3, 1, 2, 3, 1, 2, retention), SimCluster.BROKERS);
+        this(new SimCluster(new World(seed), shapeOf(retention), SimCluster.BROKERS));
+    }
+
+    public JobScene(SimCluster cluster) {
+        this.world = cluster.world();
+        this.cluster = cluster;
         cluster.awaitGreen();
         http = new Http(cluster, "operator");
         feeder = new Http(cluster, "feed");
+    }
+
+    public static SimCluster.Shape shapeOf(Duration retention) {
+        return new SimCluster.Shape(4, 3, 1, 2, 3, 1, 2, retention);
     }
 
     /** The time of day, well clear of the writes before and after. */
@@ -111,6 +119,11 @@ public final class JobScene {
     void awaitRequests(int more) {
         int goal = requests + more;
         world.runUntil(Duration.ofMinutes(2), feeder, () -> requests >= goal);
+    }
+
+    /** The feed's index has been deleted. */
+    public void forgetStock() {
+        stock.clear();
     }
 
     /** Returns the ledger. */

@@ -1,22 +1,22 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.host.FolderDisk;
-import dev.shardlog.node.config.OutsideBucket;
-import dev.shardlog.node.recovery.FoundMirror;
-import dev.shardlog.runtime.Failure;
-import picocli.CommandLine.Mixin;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.TextTable;
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.Description;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.PrivateFiles;
+import dev.shardlog.node.recovery.FoundMirror;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,7 +51,8 @@ public final class InitCommand extends CliCommand {
         PromoteOptions.Promoted promoted = promotion.promote(
                 bucket,
                 mark -> {
-                    Blueprint blueprint = wanted.orElse(FoundMirror.optionsOf(mark)).blueprint();
+                    Blueprint blueprint =
+                            wanted.orElse(FoundMirror.optionsOf(mark)).blueprint();
                     blueprint.requireNewFolders(dir);
                     FolderDisk.createDurably(dir.toAbsolutePath());
                     return blueprint;

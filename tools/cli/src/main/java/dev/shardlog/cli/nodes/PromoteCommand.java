@@ -2,7 +2,6 @@ package dev.shardlog.cli.nodes;
 
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
-import picocli.CommandLine.Command;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -15,8 +14,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 @Command(
         name = "promote",
         description = "Fence a mirror, and make a local cluster from it alone.",

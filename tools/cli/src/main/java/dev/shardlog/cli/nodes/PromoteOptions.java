@@ -1,5 +1,7 @@
 package dev.shardlog.cli.nodes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.node.config.Blueprint;
@@ -10,10 +12,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import static java.util.Objects.requireNonNull;
+
 /** What {@code promote} and {@code init --promote} share. */
 final class PromoteOptions {
-    @Option(names = "--mirror", paramLabel = "NAME", description = "Which mirror to promote, if the bucket has several.")
+    @Option(
+            names = "--mirror",
+            paramLabel = "NAME",
+            description = "Which mirror to promote, if the bucket has several.")
     private @Nullable String name;
 
     @Option(names = "--accept-loss", description = "Promote a mirror although its bucket has lost part of it.")

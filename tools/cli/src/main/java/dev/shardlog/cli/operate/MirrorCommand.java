@@ -4,7 +4,6 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.MirrorView;
-import picocli.CommandLine.Command;
 import dev.shardlog.node.config.OutsideBucket;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,8 +11,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 @Command(name = "mirror", description = "Keep a second bucket that is enough to start a cluster from, or show it.")
 public final class MirrorCommand extends CliCommand {
     @Mixin

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.operate;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cli.common.CliCommand;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

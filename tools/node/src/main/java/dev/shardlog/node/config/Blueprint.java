@@ -1,16 +1,16 @@
 package dev.shardlog.node.config;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.metadata.MemberDisks;
-import dev.shardlog.metadata.MetadataTuning;
 import static dev.shardlog.node.config.ClusterOptions.BROKERS;
 import static dev.shardlog.node.config.ClusterOptions.OBJECTS;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.config.NodeConfig.BucketPlace;
 import dev.shardlog.node.roles.Roles;

@@ -1,7 +1,5 @@
 package dev.shardlog.node.config;
 
-import java.util.Map;
-import tools.jackson.core.type.TypeReference;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.BucketConfig;
@@ -9,8 +7,10 @@ import dev.shardlog.node.config.NodeConfig.BucketPlace;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
 
 /**
  * A bucket that takes the bundled store's place, as {@code up} and {@code init} are told of it.

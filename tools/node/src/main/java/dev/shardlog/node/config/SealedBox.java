@@ -1,5 +1,7 @@
 package dev.shardlog.node.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -13,7 +15,7 @@ import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * Encrypts a few bytes for the holders of the nodes' secret, with AES-GCM. While that secret is being changed, there is a box for each.
  *
@@ -39,14 +41,18 @@ public record SealedBox(Secrets secrets) {
         for (String secret : known()) {
             byte[] nonce = new byte[NONCE_BYTES];
             new SecureRandom().nextBytes(nonce);
-            out.putInt(boxBytes).put(nonce).put(run(Cipher.ENCRYPT_MODE, secret, nonce, plain).orElseThrow());
+            out.putInt(boxBytes)
+                    .put(nonce)
+                    .put(run(Cipher.ENCRYPT_MODE, secret, nonce, plain).orElseThrow());
         }
         return out.array();
     }
 
     /** Empty unless one of these secrets has sealed it. */
     public Optional<byte[]> unseal(byte[] sealed) {
-        return known().stream().flatMap(secret -> unseal(sealed, secret).stream()).findFirst();
+        return known().stream()
+                .flatMap(secret -> unseal(sealed, secret).stream())
+                .findFirst();
     }
 
     /** Whether these secrets have sealed it, and no other. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+
 /** A mirror in a real bucket, as {@code promote} finds it. Every call blocks. */
 public final class FoundMirror implements AutoCloseable {
     private final CompletableFuture<Done> crashed = new CompletableFuture<>();
@@ -58,8 +59,9 @@ public final class FoundMirror implements AutoCloseable {
     private String describe(String name) {
         return "  " + name + "  "
                 + await(() -> new MirrorMarks(loop, folder(name)).last())
-                        .map(last -> "of cluster " + last.mark().state().settings().id() + ", whole as of "
-                                + MirrorPromotion.instantOf(last.mark()))
+                        .map(last ->
+                                "of cluster " + last.mark().state().settings().id() + ", whole as of "
+                                        + MirrorPromotion.instantOf(last.mark()))
                         .orElse("never whole");
     }
 

@@ -1,18 +1,18 @@
 package dev.shardlog.node.roles;
 
-import dev.shardlog.archive.mirror.MirrorContext;
-import dev.shardlog.archive.mirror.MirrorKeeper;
-import dev.shardlog.indexer.snapshot.Snapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.archive.RecoverableBucket;
+import dev.shardlog.archive.mirror.MirrorContext;
+import dev.shardlog.archive.mirror.MirrorKeeper;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.ClusterOptions;

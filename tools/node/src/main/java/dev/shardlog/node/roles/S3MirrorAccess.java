@@ -9,6 +9,7 @@ import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.SealedBox;
 import dev.shardlog.runtime.Failure;
 import java.util.Collections;
+
 /** A real node's way into a mirror. */
 record S3MirrorAccess(Node node, Host host) implements MirrorAccess {
     @Override

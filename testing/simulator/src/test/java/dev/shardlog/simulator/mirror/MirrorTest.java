@@ -1,0 +1,290 @@
+package dev.shardlog.simulator.mirror;
+
+import dev.shardlog.cluster.Mirror;
+import dev.shardlog.cluster.MirrorMark;
+import dev.shardlog.cluster.MirrorProgress;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.log.Gap;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.recovery.Declarations;
+import dev.shardlog.recovery.MirrorPromotion;
+import dev.shardlog.simulator.Scene;
+import dev.shardlog.simulator.SimCluster.Shape;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SimMirror;
+import dev.shardlog.simulator.StoppedCluster;
+import dev.shardlog.testkit.SimBucket.Verb;
+import dev.shardlog.testkit.SimBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** The mirror of a plain log, while its bucket, its keeper or the cluster is in trouble. */
+@Tag("slow")
+class MirrorTest {
+    private static final Shape SHAPE = new Shape(2, 3, 1, 2, 3, 2);
+
+    private final Scene scene = new Scene(1, SHAPE, SimCluster.BROKERS);
+    private final SimBucket other = scene.cluster.otherBucket();
+    private final SimMirror mirror = new SimMirror(scene.cluster, scene.history);
+
+    private void write(int rounds) {
+        for (int round = 0; round < rounds; round++) {
+            scene.call(0).await();
+            scene.call(1).await();
+            scene.runMillis(1000);
+        }
+    }
+
+    /** Each switch ends every shard's segment. */
+    private void writeThereAndBack() {
+        write(2);
+        scene.switchTo(SimCluster.OBJECTS);
+        write(2);
+        scene.switchTo(SimCluster.BROKERS);
+    }
+
+    private MirrorPromotion.Result promoteAndCheck() {
+        MirrorPromotion.Result promotion = mirror.promote(SHAPE, SimCluster.BROKERS);
+        mirror.start(SHAPE, promotion);
+        return promotion;
+    }
+
+    private void assertHasEveryWrite() {
+        mirror.awaitWhole();
+        MirrorMark mark = promoteAndCheck().mark();
+        assertThat(List.of(mark.endOf(0), mark.endOf(1)))
+                .containsExactly(scene.history.ackedUntil(0), scene.history.ackedUntil(1));
+    }
+
+    private List<String> packs() {
+        return other.keys(mirror.folder() + "/" + Keys.SPARES);
+    }
+
+    private long lagMillis() {
+        return (scene.app.wallMicros() - mirror.progress().wholeAsOfMicros()) / 1000;
+    }
+
+    @Test
+    void itStaysWithinFiveSecondsOnEitherBackendAndWithoutTheArchive() {
+        other.setSpeed(SimBucket.Speed.S3);
+        scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        mirror.awaitWhole();
+        for (String backend : List.of(SimCluster.OBJECTS, SimCluster.BROKERS)) {
+            scene.switchTo(backend);
+            for (int round = 0; round < 100; round++) {
+                scene.call(round % 2).await();
+                scene.runMillis(200);
+                assertThat(lagMillis()).isLessThan(5000);
+            }
+        }
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void itGoesOnWhileTheClustersOwnBucketIsDown() {
+        mirror.awaitWhole();
+        scene.cluster.bucket().refuse(call -> true);
+        write(30);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aDeadMirrorDelaysNoWriteAndHoldsCleanupOnlyToItsLimit() {
+        scene.allowCleanup();
+        write(2);
+        mirror.awaitWhole();
+        long mirrored = scene.history.ackedUntil(0);
+        SimBucket.Rule outage = other.refuse(call -> true);
+        writeThereAndBack();
+        long beforeNs = scene.world.nowNs();
+        scene.call(0).await();
+        assertThat(Duration.ofNanos(scene.world.nowNs() - beforeNs)).isLessThan(Duration.ofMillis(50));
+
+        scene.world.runFor(MirrorProgress.LONGEST_HOLD.minusMinutes(3));
+        assertThat(scene.shard(0).chain().head()).isLessThanOrEqualTo(mirrored);
+        assertThat(scene.cluster.condition("object-log-1").problems()).anyMatch(words -> words.contains("mirror"));
+        scene.world.runFor(Duration.ofMinutes(5));
+        assertThat(scene.shard(0).chain().head()).isGreaterThan(mirrored);
+        assertThat(mirror.progress().holdsCleanup(scene.cluster.state())).isFalse();
+
+        outage.lift();
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void anotherServiceGoesOnIfTheKeeperCannotReachTheMirror() {
+        mirror.awaitWhole();
+        String keeper = mirror.progress().claim().node();
+        other.hold(call -> call.node().equals(keeper));
+        write(3);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void whatCleanupTakesGoesFromTheMirrorToo() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        List<String> early = packs();
+        scene.allowCleanup();
+        writeThereAndBack();
+        scene.world.runFor(Duration.ofMinutes(2));
+
+        assertThat(early).isNotEmpty();
+        assertThat(packs()).doesNotContainAnyElementsOf(early);
+        assertThat(other.keys(mirror.folder() + "/mirror/")).hasSizeLessThan(30);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void theSmallPacksOfAnEndedSegmentAreJoined() {
+        scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, Duration.ofHours(1).toMillis())));
+        write(90);
+        assertThat(packs()).hasSizeGreaterThan(50);
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.world.runFor(Duration.ofMinutes(6));
+
+        assertThat(packs()).hasSizeLessThan(20);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void whatTheOldClusterStoresOrDeletesAfterThePromotionDoesNotCount() {
+        scene.allowCleanup();
+        writeThereAndBack();
+        mirror.awaitWhole();
+        SimBucket.Rule deletes = other.hold(call -> call.verb() == Verb.DELETE && call.key().startsWith(Keys.SPARES));
+        while (deletes.hits() == 0) {
+            writeThereAndBack();
+        }
+        SimBucket.Rule marks = other.hold(call ->
+                call.verb() == Verb.PUT && call.key().startsWith("mirror/metadata/"));
+        scene.call(0).await();
+        scene.until("a mark to be on its way", () -> marks.hits() > 0);
+        MirrorPromotion.Result promotion = mirror.promote(SHAPE, SimCluster.OBJECTS);
+        List<String> fenced = packs();
+        marks.lift();
+        scene.until("the fence to be found", () -> mirror.progress().promoted());
+        writeThereAndBack();
+        scene.world.runFor(Duration.ofMinutes(3));
+        assertThat(packs()).isEqualTo(fenced);
+        deletes.lift();
+        scene.runMillis(1000);
+
+        assertThat(promotion.mark().endOf(0)).isLessThan(scene.history.ackedUntil(0));
+        mirror.start(SHAPE, promotion);
+    }
+
+    @Test
+    void aPromotedMirrorIsNeverTakenUpAgain() {
+        mirror.awaitWhole();
+        String first = mirror.folder();
+        mirror.promote(SHAPE, SimCluster.BROKERS);
+        mirror.turnOn();
+
+        assertThat(mirror.folder()).isNotEqualTo(first);
+        write(2);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void oneThatWasTurnedOffGoesOnWhereItWas() {
+        write(2);
+        mirror.awaitWhole();
+        scene.world.await(scene.clients.commit(Mirror.turnOff(scene.cluster.state())));
+        scene.runMillis(2000);
+        List<String> kept = packs();
+        long puts = other.count(Verb.PUT);
+        write(5);
+        assertThat(other.count(Verb.PUT)).isEqualTo(puts);
+
+        mirror.turnOn();
+        assertThat(mirror.progress().wholeAsOfMicros()).isZero();
+        mirror.awaitWhole();
+        assertThat(packs())
+                .containsAll(kept)
+                .map(key -> Keys.parsePack(key.substring(key.indexOf('/') + 1)).orElseThrow())
+                .map(pack -> pack.first() + " from " + pack.offset())
+                .doesNotHaveDuplicates();
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void anEmptiedBucketVoidsTheLagAndIsFilledAgain() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        other.objects().clear();
+        scene.world.runUntil(Duration.ofSeconds(4), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aLostPackIsCopiedAgain() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        other.lose(packs().getFirst());
+        scene.world.runUntil(Duration.ofMinutes(3), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aPromotionNamesWhatTheBucketHasLost() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        other.lose(packs().getFirst());
+
+        assertThatThrownBy(() -> mirror.promote(SHAPE, SimCluster.BROKERS))
+                .hasMessageContainingAll("from position 0 of shard 0", "--accept-loss");
+    }
+
+    @Test
+    void aMirrorThatWasNeverWholeIsNotFenced() {
+        SimBucket.Rule outage = other.refuse(call -> call.key().startsWith(Keys.SPARES));
+        scene.runMillis(10_000);
+        assertThat(mirror.progress().wholeAsOfMicros()).isZero();
+        assertThatThrownBy(() -> mirror.promote(SHAPE, SimCluster.BROKERS)).hasMessageContaining("has no mark");
+
+        outage.lift();
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void itGoesOnAfterARecoveryOfTheMetadata() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
+        scene.cluster.names(Role.METADATA).forEach(stopped::wipe);
+        scene.cluster.node("mirror-operator").kill();
+        stopped.recover(new Declarations(Set.of(), Set.of(), false));
+        stopped.start();
+        scene.clients.reconnect();
+        scene.cluster.awaitGreen();
+        writeThereAndBack();
+
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aPromotedClusterCanBeRecoveredAndMirroredBack() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        SimCluster promoted = mirror.start(SHAPE, mirror.promote(SHAPE, SimCluster.BROKERS));
+        StoppedCluster stopped = new StoppedCluster(promoted, promoted.names());
+        promoted.node("mirror-checker").kill();
+        promoted.names(Role.METADATA).forEach(stopped::wipe);
+        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), false)).gap()).isFalse();
+        stopped.start();
+        promoted.awaitGreen();
+
+        SimMirror back = new SimMirror(promoted, scene.history);
+        back.awaitWhole();
+        MirrorPromotion.Result home = back.promote(SHAPE, SimCluster.BROKERS);
+        back.start(SHAPE, home);
+        assertThat(home.mark().endOf(0)).isEqualTo(scene.history.ackedUntil(0) + Gap.AFTER_RECOVERY);
+    }
+}

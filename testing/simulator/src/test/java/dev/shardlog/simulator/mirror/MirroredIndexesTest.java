@@ -1,0 +1,170 @@
+package dev.shardlog.simulator.mirror;
+
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.Mirror;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SimMirror;
+import dev.shardlog.simulator.jobs.JobScene;
+import dev.shardlog.testkit.SimBucket.Verb;
+import dev.shardlog.testkit.SimBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import tools.jackson.databind.JsonNode;
+/** What a promoted cluster has of indexes, snapshots, bases and jobs. */
+@Tag("slow")
+class MirroredIndexesTest {
+    private JobScene scene;
+    private SimMirror mirror;
+    private SimCluster.Shape shape;
+
+    private void begin(Duration retention) {
+        scene = new JobScene(1, retention);
+        shape = JobScene.shapeOf(retention);
+        mirror = new SimMirror(scene.cluster);
+    }
+
+    private JobScene promote() {
+        return new JobScene(mirror.start(shape, mirror.promote(shape, SimCluster.OBJECTS)));
+    }
+
+    private JsonNode health() {
+        return scene.ask("GET /_cluster/health", "");
+    }
+
+    private Map<String, Long> feedThereAndBack() {
+        for (String backend : List.of(SimCluster.OBJECTS, SimCluster.BROKERS)) {
+            scene.feedFor("shop", 4);
+            scene.switchTo(backend);
+            scene.world.runFor(Duration.ofSeconds(10));
+        }
+        return scene.feedFor("shop", 4);
+    }
+
+    @Test
+    void healthFollowsTheMirrorThroughItsLife() {
+        begin(Duration.ofHours(1));
+        mirror.awaitWhole();
+        assertThat(health().get("mirror_lag_millis").longValue()).isBetween(0L, 5000L);
+
+        SimBucket.Rule outage = scene.cluster.otherBucket().refuse(call -> true);
+        scene.world.runFor(Duration.ofSeconds(70));
+        assertThat(health().get("mirror_lag_millis").longValue()).isGreaterThan(70_000);
+        assertThat(health().toString()).contains("yellow", " s behind", "the mirror waits");
+
+        outage.lift();
+        mirror.awaitWhole();
+        scene.world.runFor(Duration.ofSeconds(2));
+        assertThat(health().get("reasons")).isEmpty();
+
+        mirror.promote(shape, SimCluster.BROKERS);
+        scene.world.runFor(Duration.ofSeconds(5));
+        assertThat(health().toString()).contains("yellow", "has been promoted");
+
+        scene.ask("DELETE /_cluster/mirror", "");
+        assertThat(health().get("mirror_lag_millis").isNull()).isTrue();
+        assertThat(health().get("reasons")).isEmpty();
+
+        assertThat(scene.ask("PUT /_cluster/mirror", "{}").get("promoted").booleanValue()).isFalse();
+        assertThat(health().get("status").asString()).isNotEqualTo("red");
+    }
+
+    @Test
+    void snapshotsStandInForTheLogThatCleanupHasTakenAndOldOnesGo() {
+        begin(Duration.ofSeconds(1));
+        feedThereAndBack();
+        mirror.awaitWhole();
+        List<String> early = manifests();
+        Map<String, Long> ledger = feedThereAndBack();
+        scene.world.runFor(Duration.ofMinutes(3));
+
+        assertThat(early).isNotEmpty();
+        assertThat(manifests()).isNotEmpty().doesNotContainAnyElementsOf(early);
+        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+        assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    private List<String> manifests() {
+        return scene.cluster.otherBucket().keys(mirror.folder() + "/" + SnapshotPointers.PREFIX).stream()
+                .filter(key -> key.endsWith("/manifest"))
+                .toList();
+    }
+
+    @Test
+    void snapshotsThatCannotBeCopiedDelayNoMark() {
+        begin(Duration.ofSeconds(1));
+        feedThereAndBack();
+        mirror.awaitWhole();
+        scene.cluster
+                .otherBucket()
+                .refuse(call -> call.verb() == Verb.PUT && call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.ask("DELETE /shop", "");
+        scene.forgetStock();
+        scene.feedFor("shop", 4);
+        scene.switchTo(SimCluster.OBJECTS);
+        Map<String, Long> ledger = scene.feedFor("shop", 4);
+        scene.world.runFor(Duration.ofMinutes(3));
+
+        assertThat(health().get("mirror_lag_millis").longValue()).isLessThan(5000);
+        assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    @Test
+    void aMirrorThatIsOrderedLateStartsFromSnapshotsAndFollowsANewLayout() {
+        scene = new JobScene(1, Duration.ofSeconds(1));
+        shape = JobScene.shapeOf(Duration.ofSeconds(1));
+        feedThereAndBack();
+        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+        mirror = new SimMirror(scene.cluster);
+        scene.ask("PUT /_log/settings", "{'partitions':'4'}");
+        Map<String, Long> ledger = feedThereAndBack();
+        assertThat(scene.cluster.state().layout().partitions()).hasSize(4);
+        mirror.awaitWhole();
+
+        assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    @Test
+    void aPromotedClusterRestoresAnIndexThatWasDeletedBeforeThePromotion() {
+        begin(Bases.LEAST_RETENTION.multipliedBy(2));
+        for (int round = 0; round < 2; round++) {
+            feedThereAndBack();
+            scene.world.runFor(Duration.ofMinutes(3));
+        }
+        Map<String, Long> ledger = scene.feedFor("shop", 4);
+        String at = scene.now();
+        scene.feedFor("shop", 4);
+        scene.ask("DELETE /shop", "");
+        mirror.awaitWhole();
+        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+
+        JobScene promoted = promote();
+        assertThat(promoted.tryTo("GET /shop/_count", "").status()).isEqualTo(404);
+        promoted.restoreAndCheck("shop", at, "back", ledger);
+    }
+
+    /** The job's writes and its swap lie on either side of the mark, as the moment has it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 500, 1000, 2000, 2800})
+    void aReindexThatIsUnderWayLosesNothing(int beforeMarkMillis) {
+        begin(Duration.ofHours(1));
+        scene.ask("PUT /shop-1", "{'aliases':{'shop':{}}}");
+        scene.ask("PUT /shop-2", "");
+        Map<String, Long> ledger = scene.feedFor("shop", 30);
+        mirror.awaitWhole();
+        scene.world.runFor(Mirror.period(scene.cluster.state()).minusMillis(beforeMarkMillis + 200));
+        scene.ask("PUT /_log/jobs/shop-2", "{'reindex':'shop'}");
+        mirror.awaitWhole();
+
+        JobScene promoted = promote();
+        promoted.awaitEnd("shop-2");
+        promoted.ask("POST /_refresh", "");
+        assertThat(promoted.found("shop")).isEqualTo(ledger);
+    }
+}
