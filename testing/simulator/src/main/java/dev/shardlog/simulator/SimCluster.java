@@ -1,8 +1,8 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.bucket.Bucket;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;

@@ -168,7 +168,10 @@ public final class MirrorKeeper {
             seenAwakeNs = loop.awakeNs();
             trouble = run == null ? "" : trouble;
         }
-        if (run != null && run.lag().filter(lag -> lag.compareTo(PATIENCE.plus(Mirror.period(state))) < 0).isPresent()) {
+        if (run != null
+                && run.lag()
+                        .filter(lag -> lag.compareTo(PATIENCE.plus(Mirror.period(state))) < 0)
+                        .isPresent()) {
             trouble = "";
         }
         if (progress.promoted() || progress.claim().run() != runId) {

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;

@@ -1,5 +1,8 @@
 package dev.shardlog.simulator.mirror;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.MirrorProgress;
@@ -10,19 +13,18 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.recovery.MirrorPromotion;
 import dev.shardlog.simulator.Scene;
-import dev.shardlog.simulator.SimCluster.Shape;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SimCluster.Shape;
 import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.StoppedCluster;
-import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimBucket.Verb;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** The mirror of a plain log, while its bucket, its keeper or the cluster is in trouble. */
 @Tag("slow")
 class MirrorTest {
@@ -143,7 +145,8 @@ class MirrorTest {
 
     @Test
     void theSmallPacksOfAnEndedSegmentAreJoined() {
-        scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, Duration.ofHours(1).toMillis())));
+        scene.world.await(scene.clients.commit(
+                new SettingsCommand.Configure(null, Duration.ofHours(1).toMillis())));
         write(90);
         assertThat(packs()).hasSizeGreaterThan(50);
         scene.switchTo(SimCluster.OBJECTS);
@@ -158,12 +161,13 @@ class MirrorTest {
         scene.allowCleanup();
         writeThereAndBack();
         mirror.awaitWhole();
-        SimBucket.Rule deletes = other.hold(call -> call.verb() == Verb.DELETE && call.key().startsWith(Keys.SPARES));
+        SimBucket.Rule deletes =
+                other.hold(call -> call.verb() == Verb.DELETE && call.key().startsWith(Keys.SPARES));
         while (deletes.hits() == 0) {
             writeThereAndBack();
         }
-        SimBucket.Rule marks = other.hold(call ->
-                call.verb() == Verb.PUT && call.key().startsWith("mirror/metadata/"));
+        SimBucket.Rule marks =
+                other.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("mirror/metadata/"));
         scene.call(0).await();
         scene.until("a mark to be on its way", () -> marks.hits() > 0);
         MirrorPromotion.Result promotion = mirror.promote(SHAPE, SimCluster.OBJECTS);
@@ -219,7 +223,8 @@ class MirrorTest {
         writeThereAndBack();
         mirror.awaitWhole();
         other.objects().clear();
-        scene.world.runUntil(Duration.ofSeconds(4), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+        scene.world.runUntil(
+                Duration.ofSeconds(4), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
         assertHasEveryWrite();
     }
 
@@ -228,7 +233,8 @@ class MirrorTest {
         writeThereAndBack();
         mirror.awaitWhole();
         other.lose(packs().getFirst());
-        scene.world.runUntil(Duration.ofMinutes(3), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+        scene.world.runUntil(
+                Duration.ofMinutes(3), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
         assertHasEveryWrite();
     }
 
@@ -277,7 +283,8 @@ class MirrorTest {
         StoppedCluster stopped = new StoppedCluster(promoted, promoted.names());
         promoted.node("mirror-checker").kill();
         promoted.names(Role.METADATA).forEach(stopped::wipe);
-        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), false)).gap()).isFalse();
+        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), false)).gap())
+                .isFalse();
         stopped.start();
         promoted.awaitGreen();
 

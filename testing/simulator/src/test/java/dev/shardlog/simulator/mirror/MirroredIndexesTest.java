@@ -1,13 +1,15 @@
 package dev.shardlog.simulator.mirror;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.jobs.JobScene;
-import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimBucket.Verb;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +17,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tools.jackson.databind.JsonNode;
+
 /** What a promoted cluster has of indexes, snapshots, bases and jobs. */
 @Tag("slow")
 class MirroredIndexesTest {
@@ -71,7 +73,8 @@ class MirroredIndexesTest {
         assertThat(health().get("mirror_lag_millis").isNull()).isTrue();
         assertThat(health().get("reasons")).isEmpty();
 
-        assertThat(scene.ask("PUT /_cluster/mirror", "{}").get("promoted").booleanValue()).isFalse();
+        assertThat(scene.ask("PUT /_cluster/mirror", "{}").get("promoted").booleanValue())
+                .isFalse();
         assertThat(health().get("status").asString()).isNotEqualTo("red");
     }
 
@@ -86,7 +89,8 @@ class MirroredIndexesTest {
 
         assertThat(early).isNotEmpty();
         assertThat(manifests()).isNotEmpty().doesNotContainAnyElementsOf(early);
-        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+        assertThat(scene.cluster.state().shards())
+                .allMatch(shard -> shard.chain().head() > 0);
         assertThat(promote().found("shop")).isEqualTo(ledger);
     }
 
@@ -120,7 +124,8 @@ class MirroredIndexesTest {
         scene = new JobScene(1, Duration.ofSeconds(1));
         shape = JobScene.shapeOf(Duration.ofSeconds(1));
         feedThereAndBack();
-        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+        assertThat(scene.cluster.state().shards())
+                .allMatch(shard -> shard.chain().head() > 0);
         mirror = new SimMirror(scene.cluster);
         scene.ask("PUT /_log/settings", "{'partitions':'4'}");
         Map<String, Long> ledger = feedThereAndBack();
@@ -142,7 +147,8 @@ class MirroredIndexesTest {
         scene.feedFor("shop", 4);
         scene.ask("DELETE /shop", "");
         mirror.awaitWhole();
-        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().head() > 0);
+        assertThat(scene.cluster.state().shards())
+                .allMatch(shard -> shard.chain().head() > 0);
 
         JobScene promoted = promote();
         assertThat(promoted.tryTo("GET /shop/_count", "").status()).isEqualTo(404);
