@@ -360,8 +360,25 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            Stream.of(general, uploads).distinct().forEach(CallPool::close);
+            closePools();
         }
+    }
+
+    /** For a loop that goes on: refuses further calls, and closes once those under way have ended. Call it on the loop. */
+    public void closeWhenIdle() {
+        closed = true;
+        loop.schedule(PROBE_PERIOD, () -> {
+            if (general.calls + uploads.calls > 0) {
+                closeWhenIdle();
+            } else {
+                // The SDK puts a connection back after it has answered.
+                loop.schedule(PROBE_PERIOD, this::closePools);
+            }
+        });
+    }
+
+    private void closePools() {
+        Stream.of(general, uploads).distinct().forEach(CallPool::close);
     }
 
     private final class AtEndpoint implements Bucket, S3Calls {

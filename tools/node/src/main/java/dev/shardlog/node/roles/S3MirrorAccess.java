@@ -24,7 +24,7 @@ record S3MirrorAccess(Node node, Host host) implements MirrorAccess {
     @Override
     public Folder open(byte[] description, String folder) {
         S3Bucket bucket = host.open(OutsideBucket.parse(description).config(), folder);
-        return new Folder(bucket, bucket::close);
+        return new Folder(bucket, bucket::closeWhenIdle);
     }
 
     @Override
