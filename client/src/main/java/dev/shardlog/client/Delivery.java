@@ -372,6 +372,7 @@ final class Delivery {
             this.unlogged = parts.size();
             flow.pending.add(names);
             flow.noteCall(acks.length, done);
+            router.noteCall(done);
             this.timer = loop.schedule(
                     Duration.ofNanos(Math.max(0, request.deadlineNs() - loop.nowNs())), () -> flow.fail(lateness()));
             for (Part part : parts) {

@@ -63,6 +63,7 @@ final class Dispatcher implements Flow.Listener {
         Set<String> used = submission.names();
         flow.pending.add(used);
         flow.noteCall(submission.size(), submission.result);
+        router.noteCall(submission.result);
         var _ = submission.result.whenComplete((acks, error) -> flow.pending.remove(used));
         Failure failure = flow.failure();
         if (failure != null) {

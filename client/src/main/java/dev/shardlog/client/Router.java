@@ -17,6 +17,7 @@ import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Beat;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -45,12 +46,16 @@ public final class Router {
 
     private static final int MESSAGE_BYTES = 1 << 20;
 
+    /** A message with so many entries costs little more than they do. Waiting for the beat would only make a burst of them. */
+    private static final int FULL_MESSAGE_ENTRIES = 32;
+
     final SequenceCheck sequences;
     final ResendLines resendLines;
     final Detours detours;
     final Trigger flush;
     final Set<AppendCall> calls = new LinkedHashSet<>();
     private final Loop loop;
+    private final Beat beat;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
     private final Map<Address, SendWindow> windows = new LinkedHashMap<>();
@@ -69,6 +74,7 @@ public final class Router {
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
         this.sequences = new SequenceCheck(loop, this::routes, this::ask);
         this.resendLines = new ResendLines(loop);
+        this.beat = new Beat(loop);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
@@ -293,11 +299,16 @@ public final class Router {
             queue.scheduled = true;
             scheduled.addLast(queue);
             // With nothing under way, the caller is most likely waiting for this answer before it sends more.
-            if (calls.isEmpty()) {
+            if (beat.isCrowded() ? scheduled.size() == FULL_MESSAGE_ENTRIES * windows.size() : calls.isEmpty()) {
                 flush.hurry();
             }
-            flush.request();
+            flush.requestAfter(scheduled.size() == 1 ? beat.untilJustBeforeNext() : Duration.ZERO);
         }
+    }
+
+    /** Takes the result of each call, before its entries are scheduled. */
+    void noteCall(CompletableFuture<?> result) {
+        var _ = beat.count(1, result);
     }
 
     void paused(ShardQueue queue) {

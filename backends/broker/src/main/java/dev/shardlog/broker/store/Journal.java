@@ -3,7 +3,7 @@ package dev.shardlog.broker.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Block;
-import dev.shardlog.runtime.Beat;
+import dev.shardlog.runtime.Burst;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -45,7 +45,7 @@ final class Journal {
     private final PageWriter commitOut;
     private final Worker closer;
     private final PageWriter closeOut;
-    private final Beat beat;
+    private final Burst burst;
     private final Trigger commit;
     private final Supplier<Duration> overdue;
     private final Deque<Entry> queue = new ArrayDeque<>();
@@ -79,8 +79,8 @@ final class Journal {
         this.commitOut = new PageWriter(tuning.ioBytes());
         this.closer = loop.worker("journal-close");
         this.closeOut = new PageWriter(tuning.ioBytes());
-        this.beat = new Beat(loop);
         this.commit = new Trigger(loop, tuning.commitGap(), this::commit);
+        this.burst = new Burst(commit);
     }
 
     long queuedBytes() {
@@ -95,10 +95,8 @@ final class Journal {
         Entry entry = new Entry(joined, blocks, new CompletableFuture<>());
         queue.add(entry);
         queuedBytes += cost(entry);
-        if (!busy) {
-            commit.requestAfter(beat.linger());
-        }
-        return beat.count(1, entry.synced());
+        burst.add(entry.synced(), busy);
+        return entry.synced();
     }
 
     /** Closes the file early if that lets space be freed or damage be mended. */

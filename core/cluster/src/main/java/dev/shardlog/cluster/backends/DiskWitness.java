@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.runtime.Beat;
+import dev.shardlog.runtime.Burst;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -23,8 +23,7 @@ public final class DiskWitness implements Witness {
     private final Loop loop;
     private final String name;
     private final Worker worker;
-    private final Beat beat;
-    private final Trigger soon;
+    private final Burst burst;
     private final WitnessFiles files;
     private final DurableEnds ends;
     private int waiting;
@@ -38,8 +37,7 @@ public final class DiskWitness implements Witness {
         this.loop = loop;
         this.name = name;
         this.worker = loop.worker("witness");
-        this.beat = new Beat(loop);
-        this.soon = new Trigger(loop, Duration.ZERO, this::sync);
+        this.burst = new Burst(new Trigger(loop, Duration.ZERO, this::sync));
         this.files = new WitnessFiles(disk);
         try {
             this.ends = files.load();
@@ -75,10 +73,8 @@ public final class DiskWitness implements Witness {
         }
         ends.raise(told);
         waiting++;
-        if (!syncing) {
-            soon.requestAfter(beat.linger());
-        }
-        return beat.count(1, next);
+        burst.add(next, syncing);
+        return next;
     }
 
     private void sync() {

@@ -55,6 +55,9 @@ public final class WitnessRounds {
     /** Those that ended the last round for which the usual witnesses were late. They are told at once. */
     private Set<String> standIns = Set.of();
 
+    private Map<String, Member> listed = Map.of();
+    private List<Member> candidates = List.of();
+    private List<Member> members = List.of();
     private boolean underWay;
 
     public WitnessRounds(Loop loop, Network network, Metadata metadata, String self, Witness own) {
@@ -98,6 +101,18 @@ public final class WitnessRounds {
         });
     }
 
+    @SuppressWarnings("ReferenceEquality") // States share the map until a member changes.
+    private List<Member> candidates() {
+        if (metadata.state().members() != listed) {
+            listed = metadata.state().members();
+            candidates = Witness.allIn(metadata.state());
+            members = candidates.stream()
+                    .filter(node -> node.role() == Role.METADATA)
+                    .toList();
+        }
+        return candidates;
+    }
+
     private boolean isUsual(Member node) {
         return node.role() == Role.METADATA || node.name().equals(self);
     }
@@ -117,7 +132,8 @@ public final class WitnessRounds {
     private final class Round {
         private final Map<ShardLog, Long> positions;
         private final byte[] ends;
-        private final List<Member> nodes = Witness.allIn(metadata.state());
+        private final List<Member> nodes = candidates();
+        private final List<Member> members = WitnessRounds.this.members;
         private final long beganNs = loop.awakeNs();
         /** When each node was first told. */
         private final Map<String, Long> told = new HashMap<>();
@@ -217,10 +233,21 @@ public final class WitnessRounds {
         }
 
         private boolean hasUsualOnes() {
-            return synced.contains(self) && 2 * Witness.membersAmong(othersSynced(nodes)) > Witness.membersAmong(nodes);
+            return synced.contains(self) && 2 * syncedMembers() > members.size();
+        }
+
+        private int syncedMembers() {
+            int count = 0;
+            for (Member member : members) {
+                count += synced.contains(member.name()) ? 1 : 0;
+            }
+            return count;
         }
 
         private boolean hasStandIns() {
+            if (synced.size() == syncedMembers() + (synced.contains(self) ? 1 : 0)) {
+                return false; // Only the usual ones have synced, so a large cluster's nodes need not be searched.
+            }
             List<Member> withoutCopy =
                     nodes.stream().filter(node -> !mayHoldCopy(node)).toList();
             return hasStandInsAmong(nodes)
