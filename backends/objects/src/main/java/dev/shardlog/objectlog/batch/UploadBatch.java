@@ -2,7 +2,6 @@ package dev.shardlog.objectlog.batch;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,42 +13,25 @@ import java.util.Map;
  * runs of a segment, in whatever objects, are equal or disjoint.
  */
 public final class UploadBatch {
-    /** One segment's blocks. They are bundled as they come, and the last of them by the {@link Bundler}. */
+    /** One segment's blocks. Nothing but {@link #segment} may be asked until the {@link Bundler} has finished the batch. */
     public static final class Part {
         private final UploadingSegment segment;
-        private final List<Block> blocks = new ArrayList<>();
-        private final List<Block> loose = new ArrayList<>();
-        private int looseBytes;
+        private final List<Bundler.Piece> pieces = new ArrayList<>();
+        private List<Block> blocks = List.of();
 
         private Part(UploadingSegment segment) {
             this.segment = segment;
         }
 
-        private void add(Block block) {
-            loose.add(block);
-            looseBytes += block.size();
-            if (looseBytes >= Bundle.FULL_BYTES) {
-                bundle();
+        private void add(Block block, Bundler bundler) {
+            if (pieces.isEmpty() || pieces.getLast().isFull()) {
+                pieces.add(new Bundler.Piece());
             }
+            bundler.add(pieces.getLast(), block);
         }
 
-        void bundle() {
-            replaceLoose(Bundle.of(loose));
-        }
-
-        /** The blocks that are in no bundle yet. */
-        List<Block> loose() {
-            return List.copyOf(loose);
-        }
-
-        int looseBytes() {
-            return looseBytes;
-        }
-
-        void replaceLoose(List<Block> bundled) {
-            blocks.addAll(bundled);
-            loose.clear();
-            looseBytes = 0;
+        List<Bundler.Piece> pieces() {
+            return pieces;
         }
 
         public UploadingSegment segment() {
@@ -58,19 +40,24 @@ public final class UploadBatch {
 
         /** As they are stored. */
         public List<Block> blocks() {
+            if (blocks.isEmpty()) {
+                blocks = pieces.stream()
+                        .flatMap(piece -> piece.bundled().stream())
+                        .toList();
+            }
             return blocks;
         }
 
         public long offset() {
-            return blocks.getFirst().offset();
+            return blocks().getFirst().offset();
         }
 
         public long next() {
-            return blocks.getLast().nextOffset();
+            return blocks().getLast().nextOffset();
         }
 
         int bytes() {
-            return Block.sizeOf(blocks);
+            return Block.sizeOf(blocks());
         }
 
         /** Notes that the part leaves in an object, and describes it for that object's table. */
@@ -96,8 +83,8 @@ public final class UploadBatch {
         return inReserve;
     }
 
-    public void add(UploadingSegment segment, Block block) {
-        parts.computeIfAbsent(segment.id(), id -> new Part(segment)).add(block);
+    public void add(UploadingSegment segment, Block block, Bundler bundler) {
+        parts.computeIfAbsent(segment.id(), id -> new Part(segment)).add(block, bundler);
         bytes += block.size();
     }
 

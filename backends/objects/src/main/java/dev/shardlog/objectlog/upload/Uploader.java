@@ -136,7 +136,7 @@ final class Uploader {
             fillingSinceNs = loop.nowNs();
             unconfirmed.add(filling);
         }
-        filling.add(segment, block);
+        filling.add(segment, block, bundler);
         unconfirmedBytes += block.size();
         armFlush();
     }
