@@ -33,14 +33,15 @@ public final class Economy {
         return state.values().containsKey(NO_COMPRESSION);
     }
 
-    /** Whether nodes compress the log between zones. By default they do while most shards are on objects. */
-    public static boolean compresses(ClusterState state) {
+    /** Whether most shards are. It looks at each. */
+    public static boolean isOnObjects(ClusterState state) {
         long onBrokers = state.shardNumbers().stream()
                 .filter(shard -> state.backend(state.shard(shard).backend()).servedBy() == Role.BROKER)
                 .count();
-        return compresses(state, 2 * onBrokers < state.shards().size());
+        return 2 * onBrokers < state.shards().size();
     }
 
+    /** Whether nodes compress the log between zones. */
     public static boolean compresses(ClusterState state, boolean isOnObjects) {
         return alwaysCompresses(state) || (isOnObjects && !neverCompresses(state));
     }

@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Principal.Right;
 import dev.shardlog.runtime.Request;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,6 +30,11 @@ final class Caller extends Connection {
     /** What answers one type of request. */
     record Service<Q, R>(Class<Q> type, Network.Handler<Q, R> handler) {}
 
+    /** Takes over a connection whose dialer has proved itself, and is waiting for its welcome. */
+    interface SideLoop {
+        void adopt(Channel channel, Challenge challenge, Response response, ConnectionLimit.Seat seat);
+    }
+
     private enum Standing {
         STRANGER,
         CLIENT,
@@ -45,29 +51,30 @@ final class Caller extends Connection {
     private final Backlog.Share backlog;
     private final CompressionBudget budget;
     private final ConnectionLimit.Seat seat;
+    private final @Nullable SideLoop side;
     private final Queue<Outgoing> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
     private boolean far;
     private int level;
 
     Caller(
-            EventLoop loop,
-            Handshake handshake,
+            Peer.Dialer network,
+            Challenge challenge,
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
-            Backlog backlog,
-            CompressionBudget budget,
-            ConnectionLimit.Seat seat) {
-        super(loop);
-        this.loop = loop;
-        this.handshake = handshake;
+            ConnectionLimit.Seat seat,
+            @Nullable SideLoop side) {
+        super(network.loop());
+        this.loop = network.loop();
+        this.handshake = network.handshake();
+        this.side = side;
         this.clients = clients;
-        this.challenge = handshake.challenge();
+        this.challenge = challenge;
         this.authoritiesHold = handshake.authoritiesHold();
         this.services = services;
-        this.budget = budget;
+        this.budget = network.budget();
         this.seat = seat;
-        this.backlog = backlog.share(() -> close(Failure.unknown("its answers are not being read")));
+        this.backlog = network.backlog().share(() -> close(Failure.unknown("its answers are not being read")));
     }
 
     @Override
@@ -115,7 +122,7 @@ final class Caller extends Connection {
         channel().config().setAutoRead(channel().isWritable());
     }
 
-    private void admit(Response response) {
+    void admit(Response response) {
         far = handshake.zone().differsFrom(response.zone());
         try {
             level = handshake.levelWith(response.protocol(), response.levels());
@@ -124,9 +131,16 @@ final class Caller extends Connection {
             }
             client = response.node() ? null : clients.admit(this, response.token());
             Welcome welcome = response.node()
-                    ? handshake.admitNode(challenge, response)
+                    ? handshake.admitNode(challenge, response, side != null)
                     : new Welcome(
-                            new byte[0], far && handshake.zone().letsClientsCompress() && clients.grantStream(this));
+                            new byte[0],
+                            far && handshake.zone().letsClientsCompress() && clients.grantStream(this),
+                            false);
+            if (side != null && response.node() && response.forSideLoop()) {
+                seat.leave();
+                detach(() -> side.adopt(channel(), challenge, response, seat));
+                return;
+            }
             send(Frames.encode(Frames.HANDSHAKE, 0, welcome));
             if (welcome.compress()) {
                 compressWithin(budget);

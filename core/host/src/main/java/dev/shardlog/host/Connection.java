@@ -138,6 +138,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Lets go of a connection on which nothing is under way. {@code then} runs once it belongs to no loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the outcome.
+    final void detach(Runnable then) {
+        closed = true;
+        handshakeTimer.cancel();
+        channel().pipeline().remove(this);
+        channel().deregister().addListener(left -> loop.guard(then));
+    }
+
     final void close(Failure why) {
         if (closed) {
             return;

@@ -47,21 +47,26 @@ final class Handshake {
             long zone,
             @Nullable Levels levels) {}
 
-    /** A client's proof is its token. */
+    /**
+     * A client's proof is its token.
+     *
+     * @param forSideLoop whether the connection is to be served by the listener's side loop, if it has one
+     */
     record Response(
             int protocol,
             boolean node,
             byte[] nonce,
             byte[] proof,
             long zone,
-            @Nullable Levels levels) {
+            @Nullable Levels levels,
+            boolean forSideLoop) {
         String token() {
             return new String(proof, UTF_8);
         }
     }
 
     /** @param compress whether the dialer may send compressed frames. A node may then be sent some too */
-    record Welcome(byte[] proof, boolean compress) {}
+    record Welcome(byte[] proof, boolean compress, boolean hasSideLoop) {}
 
     private final Credentials credentials;
     private final Levels levels;
@@ -98,14 +103,14 @@ final class Handshake {
                         + " share no format level; upgrade nodes and Java clients one release at a time"));
     }
 
-    Response respond(Challenge challenge) {
+    Response respond(Challenge challenge, boolean forSideLoop) {
         if (welcomedBy != null && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < PROTOCOL)) {
             throw Failure.unknown("it belongs to another cluster, or is of an earlier release");
         }
         var _ = levelWith(challenge.protocol(), challenge.levels());
         if (!credentials.isNode()) {
             return new Response(
-                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag(), levels);
+                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag(), levels, false);
         }
         if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");
@@ -117,16 +122,18 @@ final class Handshake {
                 nonce,
                 proof(credentials.secrets().getFirst(), "dialer", challenge, nonce),
                 zone().tag(),
-                levels);
+                levels,
+                forSideLoop);
     }
 
-    Welcome admitNode(Challenge challenge, Response response) {
+    Welcome admitNode(Challenge challenge, Response response, boolean hasSideLoop) {
         if (!isFromNode(challenge, response)) {
             throw denied("the nodes' secret is wrong");
         }
         return new Welcome(
                 proof(credentials.secrets().getFirst(), "listener", challenge, response.nonce()),
-                zone().differsFrom(response.zone()));
+                zone().differsFrom(response.zone()),
+                hasSideLoop);
     }
 
     void verify(Challenge challenge, Response response, Welcome welcome) {

@@ -54,6 +54,7 @@ final class Peer {
     private final Dialer dialer;
     private final EventLoop loop;
     private final Address address;
+    private final boolean forSideLoop;
     private final Backlog.Share backlog;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private final Map<Long, Connection.Outgoing> unsent = new LinkedHashMap<>();
@@ -67,16 +68,23 @@ final class Peer {
     private long redialGapNs = FIRST_REDIAL_NS;
     private long redialAtNs;
     private boolean warned;
+    private boolean hasSideLoop;
 
     private Loop.@Nullable Timer sweep;
     private long sweepAtNs;
 
-    Peer(Dialer dialer, Address address) {
+    Peer(Dialer dialer, Address address, boolean forSideLoop) {
+        this.forSideLoop = forSideLoop;
         this.dialer = dialer;
         this.loop = dialer.loop();
         this.address = address;
         this.backlog = dialer.backlog().share();
         this.redialAtNs = loop.nowNs();
+    }
+
+    /** As of the last handshake. */
+    boolean hasSideLoop() {
+        return hasSideLoop;
     }
 
     /** Throws a {@link Failure} if the request is refused before it is queued. */
@@ -250,7 +258,7 @@ final class Peer {
                 }
             } else if (challenge == null || response == null) {
                 challenge = frame.step(Challenge.class);
-                response = dialer.handshake().respond(challenge);
+                response = dialer.handshake().respond(challenge, forSideLoop);
                 send(Frames.encode(Frames.HANDSHAKE, 0, response));
             } else {
                 Welcome welcome = frame.step(Welcome.class);
@@ -264,6 +272,7 @@ final class Peer {
                         || (authoritiesHold.getAsBoolean() && dialer.handshake().isFromNode(asked, given, welcome)));
                 level = dialer.handshake().levelWith(asked.protocol(), asked.levels());
                 requeueAt(level);
+                hasSideLoop = welcome.hasSideLoop();
                 welcomed = true;
                 warned = false;
                 redialGapNs = FIRST_REDIAL_NS;

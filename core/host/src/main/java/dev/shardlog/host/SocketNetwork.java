@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real {@link Network} over TCP. Calls are made on the loop; handlers may be set from any thread. Its sockets close
@@ -28,7 +30,9 @@ public final class SocketNetwork implements Network {
     private final Peer.Dialer dialer;
     private final ClientConnections clients;
     private final Map<Address, Peer> peers = new HashMap<>();
+    private final Map<Address, Peer> sidePeers = new HashMap<>();
     private final Map<String, Caller.Service<?, ?>> services = new ConcurrentHashMap<>();
+    private volatile Caller.@Nullable SideLoop side;
 
     /** Until {@link #listen} it only makes calls. */
     public SocketNetwork(EventLoop loop, Credentials credentials) {
@@ -63,13 +67,7 @@ public final class SocketNetwork implements Network {
                 address,
                 dialer.tls()::acceptBinary,
                 channel -> List.of(new Caller(
-                        loop,
-                        dialer.handshake(),
-                        clients,
-                        services,
-                        dialer.backlog(),
-                        dialer.budget(),
-                        seats.take(channel)))));
+                        dialer, dialer.handshake().challenge(), clients, services, seats.take(channel), side))));
         return new Address(address.host(), port);
     }
 
@@ -91,11 +89,47 @@ public final class SocketNetwork implements Network {
         Invariants.require(loop.netty().inEventLoop(), "calls are made on the loop");
         CompletableFuture<R> result = new CompletableFuture<>();
         try {
-            peers.computeIfAbsent(to, address -> new Peer(dialer, address)).call(request, timeout, earlyParts, result);
+            peerFor(to, request).call(request, timeout, earlyParts, result);
         } catch (Failure refusal) {
             loop.execute(() -> result.completeExceptionally(refusal));
         }
         return result;
+    }
+
+    private Peer peerFor(Address to, Request<?> request) {
+        Peer usual = peers.computeIfAbsent(to, address -> new Peer(dialer, address, false));
+        return request instanceof Request.ForSideLoop && usual.hasSideLoop()
+                ? sidePeers.computeIfAbsent(to, address -> new Peer(dialer, address, true))
+                : usual;
+    }
+
+    /**
+     * Shares this network's port with that of another loop, which gets the connections for {@link Request.ForSideLoop}. Call it before
+     * {@link #listen}.
+     *
+     * @return the network for that loop. What it serves is also passed on from the connections that stay here
+     */
+    public Network withSideLoop(SocketNetwork other) {
+        side = other::adopt;
+        return new SideNetwork(this, loop, other, other.loop);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the outcome.
+    private void adopt(
+            Channel channel, Handshake.Challenge challenge, Handshake.Response response, ConnectionLimit.Seat seat) {
+        loop.netty().register(channel).addListener(registered -> {
+            if (registered.isSuccess()) {
+                loop.guard(() -> {
+                    Caller caller = new Caller(dialer, challenge, clients, services, seat, null);
+                    channel.pipeline().addLast(caller);
+                    try {
+                        caller.admit(response);
+                    } catch (Failure denied) {
+                        caller.close(denied);
+                    }
+                });
+            }
+        });
     }
 
     @Override

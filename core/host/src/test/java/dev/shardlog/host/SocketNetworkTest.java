@@ -42,7 +42,7 @@ class SocketNetworkTest {
     private static final Duration PATIENT = Duration.ofSeconds(50);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
     private static final Handshake.Response CLIENT_HELLO = new Handshake.Response(
-            Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8), Zone.UNNAMED, Levels.OWN);
+            Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8), Zone.UNNAMED, Levels.OWN, false);
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
@@ -324,12 +324,13 @@ class SocketNetworkTest {
     void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
             throws IOException {
         try (Socket old = greet(
-                address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED, null))) {
+                address,
+                new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED, null, false))) {
             assertThat(new String(old.getInputStream().readAllBytes(), UTF_8))
                     .contains("DENIED", "shardlog " + release);
         }
         assertThatThrownBy(() -> new Handshake(NODE, Levels.OWN)
-                        .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED, null)))
+                        .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED, null), false))
                 .hasMessageContaining("shardlog " + release);
     }
 

@@ -18,6 +18,9 @@ public interface Request<R> {
     /** Marks the requests of gets and searches, whose bytes between zones are counted apart. */
     interface ServesQuery {}
 
+    /** Marks the requests that go over a connection of their own to a node with a side loop, and so never wait for its main one. */
+    interface ForSideLoop {}
+
     /** Marks the requests whose answers name indexes. */
     interface NamesIndexes<R> {
         /** What a token that is limited to indexes may see of an answer. */

@@ -111,6 +111,8 @@ public final class Writer {
     private final Trigger steer;
     private final List<ShardLog> staged = new ArrayList<>();
     private HeapPool.Share inPool = HeapPool.unlimited().share(0);
+    private ClusterState routed = ClusterState.UNCREATED;
+    private Routes routes = routed.routes();
     private long releasedWrites;
     private volatile boolean written;
 
@@ -169,8 +171,7 @@ public final class Writer {
         served.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked)));
         served.serve(
                 Routes.Lookup.class,
-                lookup ->
-                        completedFuture(metadata.state().routes().at(metadata.knowsTime() ? metadata.nowMicros() : 0)));
+                lookup -> completedFuture(routes().at(metadata.knowsTime() ? metadata.nowMicros() : 0)));
         served.serve(
                 Preflight.class,
                 asked -> fallback.probe(asked.backend(), Duration.ofMillis(asked.limitMillis()))
@@ -234,6 +235,16 @@ public final class Writer {
     private boolean hasJoined(ClusterState state) {
         Member self = state.members().get(presence.name());
         return self != null && self.incarnation() == presence.incarnation();
+    }
+
+    /** Every client in trouble keeps asking for them. */
+    @SuppressWarnings("ReferenceEquality") // Comparing two states would take longer than the routes.
+    private Routes routes() {
+        if (routed != metadata.state()) {
+            routed = metadata.state();
+            routes = routed.routes();
+        }
+        return routes;
     }
 
     private void flush() {

@@ -293,7 +293,7 @@ public final class SimCluster {
         metadata.onChange(() -> metadata.setDebtOnDisk(ArchiveState.debt(metadata.state())));
         witnessFolder(disk).losePower();
         DiskWitness witness = new DiskWitness(node, node.network(), name, witnessFolder(disk));
-        witness.auditWith(metadata);
+        witness.auditWith(node, metadata);
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         heaps.put(name, parts.heap);
         switch (role) {

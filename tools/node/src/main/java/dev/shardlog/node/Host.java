@@ -1,14 +1,17 @@
 package dev.shardlog.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.bucket.S3Bucket;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.backends.DiskWitness;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.KnownMembers;
@@ -52,6 +55,8 @@ public final class Host {
     private @Nullable Presence presence;
     private @Nullable Bucket bucket;
     private @Nullable DiskWitness witness;
+    private List<Shard> shardsSeen = List.of();
+    private boolean isOnObjects;
 
     Host(Node node, EventLoop eventLoop, Decorator decorator, @Nullable MetadataClient sibling) {
         this.sibling = sibling;
@@ -107,11 +112,7 @@ public final class Host {
                         known.besides(List.copyOf(node.config().metadata().values())));
                 known.follow(metadata);
                 String name = node.config().name();
-                metadata.onChange(() -> node.credentials()
-                        .zone()
-                        .compress(
-                                Economy.compresses(metadata().state()),
-                                !Economy.neverCompresses(metadata().state())));
+                metadata.onChange(this::followCompression);
                 var _ = new DebtWitness(loop, metadata, name);
                 SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(
@@ -119,6 +120,16 @@ public final class Host {
             }
         }
         return metadata;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share the list until a shard changes.
+    private void followCompression() {
+        ClusterState state = metadata().state();
+        if (state.shards() != shardsSeen) {
+            shardsSeen = state.shards();
+            isOnObjects = Economy.isOnObjects(state);
+        }
+        node.credentials().zone().compress(Economy.compresses(state, isOnObjects), !Economy.neverCompresses(state));
     }
 
     /** Joins the cluster. Only the main loop does. */
@@ -140,18 +151,25 @@ public final class Host {
             }
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self).whenBarred(loop::fail), loop, metadata(), node);
-            witness().auditWith(metadata());
+            witness().auditWith(loop, metadata());
         }
         return presence;
     }
 
-    /** Only the main loop has one. */
+    /** Only the main host has one. A member's lives on a side loop. */
     public DiskWitness witness() {
-        if (witness == null) {
-            witness = new DiskWitness(
-                    loop, network, node.config().name(), node.data().top());
+        return requireNonNull(witness);
+    }
+
+    /** Every round of every writer waits for the members, whose main loops sync the metadata and answer its reads. */
+    private DiskWitness startWitness() {
+        String name = node.config().name();
+        if (node.config().role() != Role.METADATA) {
+            return build(() -> new DiskWitness(loop, network, name, node.data().top()));
         }
-        return witness;
+        EventLoop side = node.newLoop("notes");
+        Network notes = sockets.withSideLoop(new SocketNetwork(side, node.credentials()));
+        return side.call(() -> new DiskWitness(side, notes, name, node.data().top()));
     }
 
     /** Joins on behalf of a role that knows nothing of membership. Any thread may call. */
@@ -222,7 +240,7 @@ public final class Host {
 
     void listen() {
         build(this::answerRecoveries);
-        build(this::witness);
+        witness = startWitness();
         // A refusal would do, but costs both ends more.
         network.serve(Knock.class, knock -> CompletableFuture.completedFuture(new Knock.Heard()));
         if (node.config().role() == Role.WRITER) {

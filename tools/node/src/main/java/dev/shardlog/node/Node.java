@@ -154,13 +154,17 @@ public final class Node implements AutoCloseable {
 
     /** Starts another loop, with connections of its own. */
     public Host newHost(String name) {
-        EventLoop loop = new EventLoop(config.name() + "-" + name, config.timings(), onFatal);
-        loops.add(loop);
-        Host host = new Host(this, loop, decorator, main == null ? null : main.build(main::metadata));
+        Host host = new Host(this, newLoop(name), decorator, main == null ? null : main.build(main::metadata));
         if (main == null) {
             main = host;
         }
         return host;
+    }
+
+    EventLoop newLoop(String name) {
+        EventLoop loop = new EventLoop(config.name() + "-" + name, config.timings(), onFatal);
+        loops.add(loop);
+        return loop;
     }
 
     /** For a node that shares its process. To the cluster it is a crash. */

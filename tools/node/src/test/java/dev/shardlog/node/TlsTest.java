@@ -44,6 +44,9 @@ class TlsTest {
     @WireName("test.echo")
     record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
 
+    @WireName("test.aside")
+    record Aside(byte[] bytes) implements Request<byte[]>, Request.ForSideLoop {}
+
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final EventLoop loop = new EventLoop("test", fatal::add);
 
@@ -72,6 +75,24 @@ class TlsTest {
         Address server = listen(node(ours, "127.0.0.1"));
         assertEchoes(NODE.over(node(ours, "elsewhere.example")), server);
         assertEchoes(Credentials.client("token").over(Tls.client(trust)), server);
+    }
+
+    @Test
+    void aConnectionKeepsItsSessionOnTheSideLoop() throws IOException {
+        Credentials both = NODE.over(node(ours, "127.0.0.1"));
+        try (EventLoop side = new EventLoop("side", fatal::add)) {
+            SocketNetwork server = new SocketNetwork(loop, both);
+            server.withSideLoop(new SocketNetwork(side, both))
+                    .serve(Aside.class, aside -> CompletableFuture.completedFuture(aside.bytes()));
+            Address address = server.listen(ANY_PORT);
+            SocketNetwork caller = new SocketNetwork(loop, both);
+            for (int size : List.of(10, 10, 3 << 20)) {
+                Aside request = new Aside(new byte[size]);
+                assertThat(loop.call(() -> caller.call(address, request, Duration.ofSeconds(100)))
+                                .join())
+                        .hasSize(size);
+            }
+        }
     }
 
     @Test

@@ -54,9 +54,9 @@ public final class DiskWitness implements Witness {
         });
     }
 
-    /** From now on, reports the writes that it has noted and a takeover has not found. */
-    public void auditWith(Metadata metadata) {
-        var _ = new NoteAudit(loop, metadata, name, ends);
+    /** From now on, reports the writes that it has noted and a takeover has not found. Call it on the metadata's loop. */
+    public void auditWith(Loop metadataLoop, Metadata metadata) {
+        var _ = new NoteAudit(metadataLoop, metadata, name, loop, ends);
     }
 
     /** A node at another's old address must not count twice. */

@@ -23,12 +23,15 @@ final class NoteAudit {
     private static final int MAX_AT_ONCE = 64;
 
     private final Loop loop;
+    private final Loop notesLoop;
     private final Metadata metadata;
     private final String witness;
     private final DurableEnds notes;
     private boolean reporting;
 
-    NoteAudit(Loop loop, Metadata metadata, String witness, DurableEnds notes) {
+    /** It lives on the metadata's loop, and touches the notes only on theirs. */
+    NoteAudit(Loop loop, Metadata metadata, String witness, Loop notesLoop, DurableEnds notes) {
+        this.notesLoop = notesLoop;
         this.loop = loop;
         this.metadata = metadata;
         this.witness = witness;
@@ -40,6 +43,15 @@ final class NoteAudit {
 
     private void audit() {
         ClusterState state = metadata.state();
+        notesLoop.execute(() -> {
+            List<Stretch> found = compareWith(state);
+            if (!found.isEmpty()) {
+                loop.execute(() -> report(state, found));
+            }
+        });
+    }
+
+    private List<Stretch> compareWith(ClusterState state) {
         LostWrites known = LostWrites.of(state);
         List<Stretch> found = new ArrayList<>();
         for (int shard : state.shardNumbers()) {
@@ -56,7 +68,11 @@ final class NoteAudit {
                 }
             }
         }
-        if (!found.isEmpty() && !reporting) {
+        return found;
+    }
+
+    private void report(ClusterState state, List<Stretch> found) {
+        if (!reporting) {
             reporting = true;
             Command report = new Command.Signed(witness, metadata.nowMicros(), LostWrites.add(state, found));
             loop.after(

@@ -18,7 +18,7 @@ public interface Witness {
     /** Asks the node of this name to {@link #note} some {@link DurableEnds}. */
     @Compact
     @WireName("witness.note")
-    record Note(String witness, byte[] ends) implements Request<Synced> {}
+    record Note(String witness, byte[] ends) implements Request<Synced>, Request.ForSideLoop {}
 
     /** The note is on the witness's disk. */
     @Compact

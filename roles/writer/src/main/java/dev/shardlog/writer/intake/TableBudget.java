@@ -65,6 +65,8 @@ public final class TableBudget {
     /** How many writers' parts this one has. After an inheritance it falls only as shards leave, since their tables do. */
     private double shares = 1;
 
+    private List<Shard> shardsSeen = List.of();
+    private Set<String> owners = Set.of();
     private long producerBytes;
     private long usedBytes;
     private long checkpointRoomBytes;
@@ -99,8 +101,12 @@ public final class TableBudget {
         checkpointRoomBytes = partBytes / 2;
     }
 
-    private static double sharesAmongOwners(ClusterState state, List<Member> writers) {
-        Set<String> owners = state.shards().stream().map(Shard::owner).collect(Collectors.toSet());
+    @SuppressWarnings("ReferenceEquality") // States share the list until a shard changes.
+    private double sharesAmongOwners(ClusterState state, List<Member> writers) {
+        if (state.shards() != shardsSeen) {
+            shardsSeen = state.shards();
+            owners = shardsSeen.stream().map(Shard::owner).collect(Collectors.toSet());
+        }
         long owning = writers.stream()
                 .filter(writer -> writer.up() && owners.contains(writer.name()))
                 .count();
