@@ -76,7 +76,7 @@ public final class Blueprint {
                 outside == null ? "must be at least 1 unless a bucket is given" : "must be 0 beside a 'bucket'");
         this.options = options;
         this.secrets = Secrets.generate(outside);
-        this.seats = seat(sites, options.port());
+        this.seats = seat(StoreOrder.of(sites), options.port());
         BucketPlace bucket = outside == null ? bundledBucket(seats) : outside.place();
         this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
     }
