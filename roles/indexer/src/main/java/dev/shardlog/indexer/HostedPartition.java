@@ -76,6 +76,9 @@ final class HostedPartition {
 
     private @Nullable ReplayWatch replay;
 
+    /** Whether it has tried to leave a long replay since it last took searches. */
+    private boolean gaveWay;
+
     HostedPartition(IndexerContext around, Partition partition, long bufferBytes) {
         this.around = around;
         this.partition = partition;
@@ -194,9 +197,35 @@ final class HostedPartition {
             compareOnceSaved(replica);
         }
         if (replica != null) {
+            giveWayIfFarBehind(replica);
+        }
+        if (replica != null) {
             refreshes.update(around.metadata().state(), replica.frontier());
             snapshots.tick(replica);
             noteProgress(replica);
+        }
+    }
+
+    /** Copying a document takes less than applying a write. It tries once, since its own files may be all that can be had. */
+    private void giveWayIfFarBehind(Replica open) {
+        if (takesSearches() || gaveWay) {
+            gaveWay &= !takesSearches();
+            return;
+        }
+        Snapshot snapshot = Snapshot.of(around.metadata().state(), partition);
+        if (snapshot == null
+                || snapshot.damaged()
+                || lineageOf(open) != Lineage.SETTLED
+                || !Positions.reach(snapshot.positions(), open.applied())) {
+            return;
+        }
+        long writes = Arrays.stream(snapshot.positions()).sum()
+                - Arrays.stream(open.applied()).sum();
+        if (around.tuning().isFarBehind(writes)
+                && writes > open.store().tally().documents()
+                && !requireNonNull(replay).hasPassedOver(snapshot)) {
+            gaveWay = true;
+            reopen("it is " + writes + " writes behind the snapshot", Recovery.Local.LAST);
         }
     }
 

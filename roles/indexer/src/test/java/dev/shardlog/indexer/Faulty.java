@@ -15,8 +15,6 @@ import java.util.random.RandomGenerator;
 
 /** An indexer's loop and network, with the faults that its {@link Rig} asks for. */
 record Faulty(Rig rig, SimNode node) implements Loop, Network {
-    private static final Duration SLOW_TASK = Duration.ofMillis(1200);
-
     @Override
     public Worker worker(String name) {
         Worker worker = node.worker(name);
@@ -25,7 +23,7 @@ record Faulty(Rig rig, SimNode node) implements Loop, Network {
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 String slow = rig.slowWorkers.get(node.name());
                 return slow != null && name.startsWith(slow)
-                        ? node.sleep(SLOW_TASK).thenCompose(woken -> worker.run(task))
+                        ? node.sleep(rig.slowTask).thenCompose(woken -> worker.run(task))
                         : worker.run(task);
             }
         };

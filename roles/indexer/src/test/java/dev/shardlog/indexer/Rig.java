@@ -88,8 +88,10 @@ public final class Rig {
     /** How many of each shard's last writes its claimed tail lacks, as if from a writer that was deposed unawares. */
     public int unclaimedWrites;
 
-    /** By indexer, how the names of its workers start whose every task takes over a second. */
+    /** By indexer, how the names of its workers start whose every task takes {@link #slowTask}. */
     public final Map<String, String> slowWorkers = new TreeMap<>();
+
+    public Duration slowTask = Duration.ofMillis(1200);
 
     /** Sees each answer that an indexer gets, with its sender's name, and may damage it. */
     public BiConsumer<String, Object> tamper = (from, answer) -> {};

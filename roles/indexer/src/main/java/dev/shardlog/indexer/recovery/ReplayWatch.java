@@ -6,7 +6,6 @@ import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Watches a replica until it has first caught up, in case it replays the log where a snapshot would serve better. */
@@ -30,9 +29,14 @@ public final class ReplayWatch {
         Arrays.fill(movedNs, loop.nowNs());
     }
 
+    /** Whether the replica was opened without this snapshot, because it could not be had. */
+    public boolean hasPassedOver(Snapshot snapshot) {
+        return snapshot.manifest().equals(passedOver);
+    }
+
     /** Why the replica should be rebuilt from this snapshot, or null if it should go on. */
     public @Nullable String whyGiveWay(@Nullable Snapshot snapshot, long[] reached) {
-        if (snapshot == null || snapshot.damaged() || Objects.equals(snapshot.manifest(), passedOver)) {
+        if (snapshot == null || snapshot.damaged() || hasPassedOver(snapshot)) {
             return null;
         }
         if (passedOver != null) {

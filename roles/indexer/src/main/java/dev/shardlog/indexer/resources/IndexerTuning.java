@@ -77,6 +77,10 @@ public record IndexerTuning(
         long writes = tails.entrySet().stream()
                 .mapToLong(tail -> tail.getValue() - positions.getOrDefault(tail.getKey(), 0L))
                 .sum();
+        return isFarBehind(writes);
+    }
+
+    public boolean isFarBehind(long writes) {
         return writes > bufferBytes / USUAL_WRITE_BYTES;
     }
 }

@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,17 @@ import org.jspecify.annotations.Nullable;
  *
  * A leader whose own text is late calls itself slow for a while, so the next copy takes over, and it follows that one. When all are
  * slow the machines are short of time, and more inverting would make that worse: the first leads, and the others are patient.
+ * But a follower that only waits for such a leader's segments may be sound, so now and then it tries to <em>relieve</em> the leader.
  */
 public final class Indexing {
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration FIRST_REST = Duration.ofSeconds(4);
     private static final Duration LONGEST_REST = Duration.ofSeconds(64);
+
+    /** Time to work off the last leader's backlog, and to measure the lag anew. */
+    private static final Duration RELIEF = Duration.ofSeconds(5);
+
+    private static final Duration AFTER_VAIN_RELIEF = Duration.ofSeconds(15);
 
     /** A new leader's merges grow from this. The last one may be back in seconds, and may have the same large merge under way. */
     private static final long FIRST_MERGE_BYTES = 4 << 20;
@@ -64,6 +71,10 @@ public final class Indexing {
     private Fitness fitness = Fitness.COLD;
     private Duration rest = Duration.ZERO;
     private long slowNs;
+
+    /** When its last relief began, unless it has since been fit in its own right. */
+    private OptionalLong reliefNs = OptionalLong.empty();
+
     private long version;
     private long roomyAwakeNs;
     private long builtAwakeNs;
@@ -138,7 +149,7 @@ public final class Indexing {
         // While the leader works, however late, inverting here would only take time from it.
         boolean overloaded = status != null
                 && progress.isSteady(status.applied(), copy.applied())
-                && status.fitness() == Fitness.SLOW
+                && (status.fitness() == Fitness.SLOW || status.fitness() == Fitness.RELIEVING)
                 && !Positions.reach(status.applied(), copy.applied());
         // A fit leader's segments are too far ahead of it, and a wait for each buffer could keep it behind for good.
         boolean outrun = status != null && status.fitness() == Fitness.FIT && copy.isBehind() && copy.isFull();
@@ -256,7 +267,11 @@ public final class Indexing {
 
     private void judge(Duration age) {
         Duration limit = period.plus(loop.timings().leaderLate());
-        boolean late = leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
+        if (isHeldBack() && (reliefNs.isEmpty() || loop.hasElapsed(reliefNs.getAsLong(), AFTER_VAIN_RELIEF))) {
+            reliefNs = OptionalLong.of(loop.nowNs());
+        }
+        boolean relieves = reliefNs.isPresent() && !loop.hasElapsed(reliefNs.getAsLong(), RELIEF);
+        boolean late = !relieves && leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
         if (late) {
             if (fitness == Fitness.FIT) {
                 node.log.info(
@@ -268,11 +283,32 @@ public final class Indexing {
         }
         Fitness now = !copy.hasCaughtUp() || !node.isWarm()
                 ? Fitness.COLD
-                : copy.isBehind() || (!rest.isZero() && !loop.hasElapsed(slowNs, rest)) ? Fitness.SLOW : Fitness.FIT;
+                : isResting()
+                        ? Fitness.SLOW
+                        : relieves ? Fitness.RELIEVING : copy.isBehind() ? Fitness.SLOW : Fitness.FIT;
+        if (now == Fitness.FIT) {
+            reliefNs = OptionalLong.empty();
+        }
         if (now != fitness) {
             fitness = now;
             announce(true);
         }
+    }
+
+    private boolean isResting() {
+        return !rest.isZero() && !loop.hasElapsed(slowNs, rest);
+    }
+
+    /** Whether it is behind for want of a slow leader's segments alone. In a flood its buffer is full. */
+    private boolean isHeldBack() {
+        Status status = leader == null ? null : leader.status;
+        return status != null
+                && status.fitness() == Fitness.SLOW
+                && peers.isNextInRank()
+                && copy.isBehind()
+                && !copy.isFull()
+                && !isResting()
+                && Positions.reach(copy.applied(), status.applied());
     }
 
     private void passOnDemand() {

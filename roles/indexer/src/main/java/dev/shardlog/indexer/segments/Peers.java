@@ -60,6 +60,7 @@ final class Peers {
     private List<Member> ranked = List.of();
     private @Nullable Peer leader;
     private Fitness own = Fitness.COLD;
+    private boolean nextInRank;
 
     Peers(Loop loop, Network network, String name, int partition, String lineage, Runnable onNews) {
         this.loop = loop;
@@ -105,12 +106,14 @@ final class Peers {
         Peer best = null;
         Fitness fittest = Fitness.COLD;
         int candidates = 0;
+        nextInRank = false;
         for (Member copy : ranked) {
             Peer peer = peers.get(copy);
             Fitness fitness = copy.name().equals(name) ? own : peer == null ? Fitness.COLD : fitnessOf(peer);
             if (fitness != Fitness.COLD && ++candidates > CANDIDATES) {
                 break;
             }
+            nextInRank |= candidates == CANDIDATES && copy.name().equals(name);
             if (fitness.compareTo(fittest) < 0) {
                 best = peer;
                 fittest = fitness;
@@ -125,6 +128,11 @@ final class Peers {
             watch(best);
         }
         return best;
+    }
+
+    /** Whether this copy was the second candidate at the last choice. */
+    boolean isNextInRank() {
+        return nextInRank;
     }
 
     private boolean isFit(@Nullable Peer peer) {

@@ -14,6 +14,8 @@ public final class SegmentMessages {
     /** How well a copy could lead, from best to worst. */
     public enum Fitness {
         FIT,
+        /** It is behind, but only for want of a slow leader's segments, and tries to do better. */
+        RELIEVING,
         /** It has lately been behind the log, or late with its segments. */
         SLOW,
         /** It has not yet caught up since it opened, or its code is not warm. Nobody follows it. */

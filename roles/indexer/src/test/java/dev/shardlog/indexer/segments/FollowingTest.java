@@ -304,6 +304,25 @@ class FollowingTest {
     }
 
     @Test
+    void aSoundCopyThatOnlyItsSlowLeaderKeepsBehindTakesOver() {
+        start(3);
+        rig.slowTask = Duration.ofSeconds(3);
+        ALL.subList(0, 2).forEach(name -> rig.slowWorkers.put(name, "invert"));
+        run(3);
+        rig.slowWorkers.remove(ALL.get(1));
+
+        int fresh = 0;
+        for (int second = 0; second < 30; second++) {
+            worstMillis.clear();
+            run(1);
+            fresh += worstMillis.get(ALL.get(1)) < 1000 ? 1 : 0;
+        }
+        assertThat(fresh).as("seconds in which its text was fresh").isGreaterThan(24);
+        rig.slowWorkers.clear();
+        assertAllAgree();
+    }
+
+    @Test
     void followersInvertWhatALeaderCannotReadFromTheLog() {
         start(4);
         String first = leader();
@@ -407,6 +426,29 @@ class FollowingTest {
 
         assertThat(rig.conditions.get(old).ready()).isTrue();
         assertThat(figure(old, "documents_inverted")).isLessThan(40);
+        assertAllAgree();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot(boolean hasPeerInZone) {
+        start(7, "a", "a", "a", hasPeerInZone ? "a" : "b");
+        rig.keepsWholeLog = true;
+        run(10);
+        writing = false;
+        run(1);
+        String old = ALL.getLast();
+        rig.nodes.get(old).pause();
+        for (int n = 0; n < 20_000; n++) {
+            rig.append(Write.upsert("shop", "id-" + n % 300, "{\"title\":\"lamp %d\"}".formatted(n)));
+        }
+        run(40);
+        long before = rig.recordsRead;
+        rig.nodes.get(old).resume();
+        run(5);
+
+        assertThat(rig.conditions.get(old).ready()).isTrue();
+        assertThat(rig.recordsRead - before).as("writes read from the log").isLessThan(10_000);
         assertAllAgree();
     }
 

@@ -1,0 +1,13 @@
+# A copy that wakes far behind
+
+**Problem.** A copy that restarted far behind took a peer's files, if its zone had one. One that was only paused or cut off replayed the log however long that took, and so did any copy that was alone in its zone.
+Forty minutes of a busy partition are tens of millions of writes, for a few million documents.
+
+**The choice.** A copy that takes no searches gives way to the snapshot once that is further ahead, in writes, than the copy has documents. It opens as after damage: from a peer in its zone, else from the snapshot, else from its own files again.
+
+| Option | Verdict |
+|---|---|
+| Compare with the log's tails | Would also cover gaps shorter than a snapshot's period of 5 minutes. But if all copies were paused, each would close for a peer that is no better. A snapshot proves that someone is ahead |
+| Try once for each new snapshot | Built first. With no lender and no bucket, the copy gave way every few seconds and never caught up (`oldFilesSurviveALenderThatFails`). It now tries once until it takes searches again |
+
+**Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, and `scenarios/cold-indexer.json`.
