@@ -70,6 +70,7 @@ public final class FeedCredit {
     private boolean limited;
     private boolean followsIndexing;
     private boolean hasFreshCopy;
+    private String cause = "";
     private double rate;
     private double speed;
     private double credit;
@@ -96,6 +97,11 @@ public final class FeedCredit {
 
     boolean isLimited() {
         return limited;
+    }
+
+    /** Why the latest limit began, for the log. */
+    String cause() {
+        return cause;
     }
 
     /** Whether feeds have lately had to wait. A limit also lasts while a large backlog does. */
@@ -130,7 +136,7 @@ public final class FeedCredit {
         } else if (!small && (double) taken > toleratedSuddenly) {
             // By the next report, prices would wait behind all that the feeds have ready.
             refill(nowNs);
-            judge(true, nowNs);
+            judge(taken + " writes came at once", nowNs);
         }
     }
 
@@ -191,12 +197,16 @@ public final class FeedCredit {
         boolean textFloods = slower(indexers, copy -> copy.indexing.isFlooded() ? 0 : 1) == 0;
         // One full buffer stops only that copy, which its applying then shows.
         boolean full = slower(indexers, copy -> copy.isShortOfRoom ? 1 : 0) == 1;
-        boolean floods = textFloods
-                || full
-                || backlog > tolerated
-                || slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0;
         speed = Math.max(LEAST_PER_S, slower(appliers, copy -> copy.applying.bestSpeed()));
-        judge(floods, nowNs);
+        String flood = "";
+        if (full) {
+            flood = "its copies had no room for more text";
+        } else if (textFloods) {
+            flood = (long) -slower(indexers, copy -> -copy.indexing.backlog()) + " writes waited to become searchable";
+        } else if (backlog > tolerated || slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0) {
+            flood = (long) backlog + " writes waited for copies that applied " + (long) speed + " a second";
+        }
+        judge(flood, nowNs);
         followsIndexing = limited && (followsIndexing || textFloods || full);
         // A young average has yet to reach the load.
         double assuredPerS = ASSURED_TIMES * usual / (1 - StrictMath.exp(-steadyS / USUAL_MEMORY_S));
@@ -215,8 +225,11 @@ public final class FeedCredit {
         learn(!limited, nowNs);
     }
 
-    private void judge(boolean floods, long nowNs) {
+    /** @param flood what calls for a limit, or empty */
+    private void judge(String flood, long nowNs) {
+        boolean floods = !flood.isEmpty();
         if (floods && !limited) {
+            cause = flood;
             credit = 0;
             reserve = RESERVE_S * speed;
             fullNs = nowNs;

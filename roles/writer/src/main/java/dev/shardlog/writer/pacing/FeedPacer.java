@@ -19,12 +19,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps feeds from outrunning the indexers. It asks them how far they have come, and keeps a {@link FeedCredit} for each partition.
  * An entry that finds none is turned away, and its sender waits for {@link Turns}.
  */
 public final class FeedPacer {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedPacer.class);
+    private static final Duration LOG_GAP = Duration.ofSeconds(10);
+
     static final Duration PERIOD = Duration.ofMillis(300);
     static final Duration SHORT_PERIOD = Duration.ofMillis(25);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -38,6 +43,7 @@ public final class FeedPacer {
     private Loop.Timer nextPoll;
     private boolean pollsSoon;
     private long limitedShards;
+    private long loggedNs;
     private long pacedEntries;
 
     public FeedPacer(Loop loop, Network network, Metadata metadata, OwnedShards shards) {
@@ -45,6 +51,7 @@ public final class FeedPacer {
         this.network = network;
         this.metadata = metadata;
         this.shards = shards;
+        this.loggedNs = loop.nowNs() - LOG_GAP.toNanos();
         this.nextPoll = loop.schedule(PERIOD, this::poll);
     }
 
@@ -120,6 +127,10 @@ public final class FeedPacer {
                         (double) owned / partition.shards().size());
                 credit.update(nowNs);
                 limitedShards += credit.slowsFeeds(nowNs) ? owned : 0;
+                if (credit.slowsFeeds(nowNs) && loop.hasElapsed(loggedNs, LOG_GAP)) {
+                    loggedNs = loop.nowNs();
+                    LOG.info("feeds to partition {} are paced, since {}", partition.id(), credit.cause());
+                }
             }
             if (!tails.isEmpty() && !credit.isIdle(tails)) {
                 partition
