@@ -24,6 +24,8 @@ import dev.shardlog.testkit.World;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +183,14 @@ final class LateRequestsTest {
                             doing("DELETE /new", "PUT /new", "PUT /old/_alias/live")
                                     .run();
                         }));
+        Runnable reload = () -> doing("PUT /_log/jobs/tonight {'reload':'nightly','since':'%s','loader':'a'}"
+                        .formatted(Instant.EPOCH.plus(cluster.node(OTHER).wallMicros() - 1_000_000, ChronoUnit.MICROS)))
+                .run();
+        Runnable firstReload = () -> {
+            doing("PUT /today {'aliases':{'nightly':{}}}").run();
+            reload.run();
+        };
+        all.put("DELETE /_log/jobs/{index}", new Story(firstReload, "DELETE /_log/jobs/tonight", reload));
         String take = "PUT /_log/producers/stock";
         String forget = "DELETE /_log/producers/stock";
         all.put("PUT /_log/producers/{name}", new Story(doing(), take, doing(take)));

@@ -348,13 +348,13 @@ public final class LocalCluster {
         if (grace.isPositive()) {
             running.forEach(ProcessHandle::destroy);
         }
-        // A process gives up its command line before its sockets, so the port is the last sign of it.
+        // A process gives up its command line before its sockets, so its ports are the last sign of it.
         List<Entry> ending = nodes.stream()
                 .filter(node -> running.stream()
                         .anyMatch(process -> Long.valueOf(process.pid()).equals(node.pid())))
                 .toList();
         for (Entry node : ending) {
-            while (processes.find(node).isPresent() || NodeProcesses.listens(node.address())) {
+            while (processes.find(node).isPresent() || NodeProcesses.holdsAPort(node)) {
                 if (System.nanoTime() - killAtNs >= 0) {
                     processes.find(node).ifPresent(ProcessHandle::destroyForcibly);
                 }

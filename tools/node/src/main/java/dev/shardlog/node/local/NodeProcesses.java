@@ -19,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Starts and finds the processes of one local cluster. */
@@ -121,6 +123,13 @@ final class NodeProcesses {
             file.readFully(tail);
             return new String(tail, UTF_8);
         }
+    }
+
+    static boolean holdsAPort(ClusterFile.Entry node) {
+        return listens(node.address())
+                || Stream.of(node.http(), node.probes())
+                        .filter(Objects::nonNull)
+                        .anyMatch(url -> listens(new Address(url.getHost(), url.getPort())));
     }
 
     static boolean listens(Address address) {
