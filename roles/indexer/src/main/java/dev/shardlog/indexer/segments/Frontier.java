@@ -42,6 +42,10 @@ public record Frontier(
 
     /** Whether searches of the indexes with these names, or of all if there are none, reflect a target's floors. */
     public boolean shows(IndexerMessages.Target target, List<String> names, List<Integer> shards, ClusterState state) {
+        // Nearly always it is past them for every index, and nothing needs to be worked out.
+        if (!hasSkipped() && Positions.reach(searchable, target.floors())) {
+            return true;
+        }
         if (Positions.reach(searchableOf(name -> names.isEmpty() || names.contains(name)), target.floors())) {
             return true;
         }

@@ -57,8 +57,9 @@ class SteadyOutput extends PieceStream {
     void send(long from, long count) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             file.map(FileChannel.MapMode.READ_WRITE, from, count, arena).force();
-        } catch (UncheckedIOException failed) {
-            throw new IOException(failed.getMessage(), failed);
+        } catch (IOException | UncheckedIOException failed) {
+            // Some file systems map nothing. A fault of the disk shows here too, or in a later read's checksum.
+            file.force(false);
         }
     }
 }

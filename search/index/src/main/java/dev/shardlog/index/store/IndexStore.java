@@ -63,6 +63,7 @@ public final class IndexStore {
     private volatile Map<String, long[]> unshown = Map.of();
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
+    private volatile long installedFields;
     private volatile Set<String> setAside = Set.of();
     private volatile boolean droppedSinceCheckpoint;
     private final AtomicLong savedAndDroppedBytes = new AtomicLong();
@@ -254,6 +255,7 @@ public final class IndexStore {
         shown.publish();
         if (!dropped.isEmpty() || segments.size() != shown.segments().size()) {
             segments = shown.segments().stream().map(segment -> segment.stored).toList();
+            countInstalledFields();
             jobs.noteSegmentsChanged();
         }
         if (!dropped.isEmpty()) {
@@ -330,6 +332,7 @@ public final class IndexStore {
         if (shown.withId(segment.id()) == null) {
             shown.add(segment);
             uninstalled.add(segment.id());
+            countInstalledFields();
         } else {
             segment.release();
         }
@@ -348,6 +351,7 @@ public final class IndexStore {
             }
             if (next.isInstalled()) {
                 uninstalled.remove(next.stored.id());
+                countInstalledFields();
                 planner.noteInstalled(next.stored.id());
                 pending.recount();
                 jobs.noteSegmentsChanged();
@@ -392,7 +396,11 @@ public final class IndexStore {
 
     /** The part of {@link #openFields} that is in installed segments, and so does not go by itself. Any thread may call. */
     public long installedFields() {
-        return segments.stream()
+        return installedFields;
+    }
+
+    private void countInstalledFields() {
+        installedFields = segments.stream()
                 .filter(segment -> !isInstalling(segment.id()))
                 .mapToLong(StoredSegment::fields)
                 .sum();
