@@ -17,7 +17,7 @@ class SteadyOutput extends PieceStream {
     static final int SMALL_BYTES = 16 << 20;
 
     /** Another process's sync waits for about one of these. */
-    static final int PIECE_BYTES = 2 << 20;
+    static final int PIECE_BYTES = 1 << 20;
 
     private final FileChannel file;
     private long written;

@@ -25,6 +25,11 @@ final class MergeRules {
     private static final int LEAST_SEGMENTS = 8;
     private static final int MOST_SEGMENTS = 30;
 
+    private static final int SMALLER = 3;
+
+    /** It leaves a worker for the smallest merges. */
+    private static final int MOST_ALIKE = 3;
+
     /** Segments up to here count as equal: copying one costs less than having it. */
     private static final long TINY_BYTES = 1 << 20;
 
@@ -59,14 +64,31 @@ final class MergeRules {
         mostFields = most;
     }
 
-    /** Segments of like size. Empty if none are due that would write at most so many bytes. */
-    List<TableSegment> choose(List<TableSegment> all, long mostBytes) {
+    /**
+     * Segments of like size. Empty if none are due that would write at most so many bytes.
+     *
+     * @param running the bytes of each such merge that is under way
+     */
+    List<TableSegment> choose(List<TableSegment> all, List<Long> running, long mostBytes) {
+        long room = roomAmong(all);
         List<TableSegment> chosen = ofLikeSize(
                 mergeable(all)
                         .sorted(Comparator.comparingLong(TableSegment::liveBytes))
                         .toList(),
-                roomAmong(all));
-        return bytesOf(chosen) <= mostBytes ? chosen : List.of();
+                room);
+        long bytes = bytesOf(chosen);
+        return bytes <= mostBytes && mayRunBeside(running, chosen.size(), bytes, room) ? chosen : List.of();
+    }
+
+    /**
+     * A merge that is far smaller than all the others may, so small segments never wait for a large merge. So may one of a
+     * whole set of segments that has come meanwhile, within about the same disk: several workers invert faster than one merges.
+     */
+    static boolean mayRunBeside(List<Long> running, int segments, long bytes, long roomBytes) {
+        return running.stream().allMatch(other -> bytes <= other / SMALLER)
+                || (segments >= LEAST_SEGMENTS
+                        && running.size() < MOST_ALIKE
+                        && bytes + running.stream().mapToLong(other -> other).sum() <= roomBytes + roomBytes / SMALLER);
     }
 
     /** The segments with the most dead documents, that write at most so many bytes. Empty unless too much is dead. */

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the jobs that build segments, and remembers each until its result is installed. It is for the table's thread. */
 final class SegmentPlanner {
-    /** Merges that run together differ in size by at least this, so small segments never wait for a large merge. */
-    private static final int SMALLER = 3;
-
     /** Beyond one for each gibibyte. Every search, and every new key, visits them all. */
     private static final int MOST_SEGMENTS = 100;
 
@@ -119,12 +116,11 @@ final class SegmentPlanner {
 
     /** Empty if no merge is due. */
     List<TableSegment> dueMerge(long mostBytes, long mostChangedBytes) {
-        long running = merges.values().stream()
+        List<Long> running = merges.values().stream()
                 .filter(merge -> merge.purpose() == Purpose.JOIN)
-                .mapToLong(Merge::bytes)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        List<TableSegment> chosen = rules.choose(shown.segments(), Math.min(mostBytes, running / SMALLER));
+                .map(Merge::bytes)
+                .toList();
+        List<TableSegment> chosen = rules.choose(shown.segments(), running, mostBytes);
         chosen = chosen.isEmpty() && !isMerging() ? rules.chooseToFold(shown.segments(), mostChangedBytes) : chosen;
         return MergeRules.bytesOf(chosen) <= mostBytes ? chosen : List.of();
     }

@@ -1,13 +1,13 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.files.DiskFolder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.apache.lucene.store.AlreadyClosedException;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's files, which segments and checkpoints share. Each may be deleted once its last holder has let go. Any thread may call. */
@@ -17,6 +17,7 @@ final class SharedFiles {
     private final Map<String, Integer> holders = new HashMap<>();
     private final NavigableSet<String> unused = new TreeSet<>();
     private final Object deleting = new Object();
+    private @Nullable String beingDeleted;
     private long named;
     private volatile boolean closed;
 
@@ -34,15 +35,27 @@ final class SharedFiles {
         return stem + "-" + Long.toString(named++, Character.MAX_RADIX);
     }
 
-    /** Keeps these files, if they are still there. */
+    /** Keeps these files, if they are still there. It waits only if one of them is being deleted. */
     void hold(Collection<String> names) {
-        synchronized (deleting) {
-            synchronized (this) {
-                for (String name : names) {
-                    holders.merge(name, 1, Integer::sum);
-                    unused.remove(name);
-                }
+        if (!holdUnlessBeingDeleted(names)) {
+            synchronized (deleting) {
+                holdAll(names);
             }
+        }
+    }
+
+    private synchronized boolean holdUnlessBeingDeleted(Collection<String> names) {
+        boolean free = beingDeleted == null || !names.contains(beingDeleted);
+        if (free) {
+            holdAll(names);
+        }
+        return free;
+    }
+
+    private synchronized void holdAll(Collection<String> names) {
+        for (String name : names) {
+            holders.merge(name, 1, Integer::sum);
+            unused.remove(name);
         }
     }
 
@@ -68,13 +81,14 @@ final class SharedFiles {
                 if (name == null || closed) {
                     return;
                 }
-                IOUtils.deleteFilesIgnoringExceptions(folder, name);
+                DiskFolder.deleteUnread(folder, name);
             }
         }
     }
 
     private synchronized @Nullable String takeUnused() {
-        return unused.pollFirst();
+        beingDeleted = unused.pollFirst();
+        return beingDeleted;
     }
 
     void requireOpen() {

@@ -45,6 +45,20 @@ class MergeRulesTest {
         assertThat(store.jobs().nextMerge()).as("its segments are taken").isNull();
     }
 
+    @Test
+    void mergesOfLikeSizeRunTogetherOnlyInABacklogAndWithinTheDisk() {
+        assertThat(MergeRules.mayRunBeside(List.of(), 2, 300, 300)).isTrue();
+        assertThat(MergeRules.mayRunBeside(List.of(300L, 90L, 30L), 2, 10, 300)).isTrue();
+        assertThat(MergeRules.mayRunBeside(List.of(100L), SEGMENTS - 1, 100, 300))
+                .isFalse();
+        assertThat(MergeRules.mayRunBeside(List.of(200L, 100L), SEGMENTS, 100, 300))
+                .isTrue();
+        assertThat(MergeRules.mayRunBeside(List.of(201L, 100L), SEGMENTS, 100, 300))
+                .isFalse();
+        assertThat(MergeRules.mayRunBeside(List.of(10L, 10L, 10L), SEGMENTS, 10, 300))
+                .isFalse();
+    }
+
     /** Each segment is one document with so many fields. */
     private static IndexStore filled(int fields, long mostFieldsInMerge) throws IOException {
         Map<String, Field> numbers = IntStream.range(0, fields)
