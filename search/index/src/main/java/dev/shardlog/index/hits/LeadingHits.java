@@ -26,7 +26,10 @@ final class LeadingHits implements HitCollector {
     /** Ranking so few takes less than ruling some out. */
     private static final int FEW = 32;
 
-    private final TopHits top;
+    /** It makes a forecast each time that it has seen this many times as much. */
+private static final double PROGRESS = 1.4;
+
+private final TopHits top;
     private final int depth;
     private final int wanted;
 
@@ -36,8 +39,11 @@ final class LeadingHits implements HitCollector {
     /** The best so far, inverted, so that the heap gives the last of them. */
     private final LongHeap best;
 
-    /** No hit has a higher rank. */
-    private long bar = Long.MAX_VALUE;
+    /** No hit has a higher rank, unless the forecast is wrong. */
+private long bar = Long.MAX_VALUE;
+
+private final @Nullable Forecast forecast;
+private double forecastAt;
 
     private final List<Run> runs = new ArrayList<>();
     private int[] docs = new int[0];
@@ -67,7 +73,8 @@ final class LeadingHits implements HitCollector {
     }
 
     /** @param depth of the first level on which hits differ, whose ranks must mean the same in all segments */
-    LeadingHits(TopHits top, int depth, int wanted) {
+    LeadingHits(TopHits top, int depth, int wanted, @Nullable Forecast forecast) {
+this.forecast = forecast;
         this.top = top;
         this.depth = depth;
         this.wanted = wanted;
@@ -87,14 +94,48 @@ final class LeadingHits implements HitCollector {
     public void ruleOut(Window window) throws IOException {
         if (handedOver) {
             top.ruleOut(window);
-        } else if (best.size() == wanted && top.isByScore(depth)) {
+return;
+}
+if (forecast != null) {
+foretell(forecast, forecast.shareBefore(requireNonNull(segment), window.base()));
+}
+if (bar < Long.MAX_VALUE && top.isByScore(depth)) {
             ruleOutByScore(window, (float) Values.real(bar ^ flip));
-        } else if (best.size() == wanted && window.size() > FEW) {
+        } else if (bar < Long.MAX_VALUE && window.size() > FEW) {
             ruleOutByLevel(window, top.level(depth));
         }
     }
 
-    private void ruleOutByScore(Window window, float least) throws IOException {
+    private void foretell(Forecast own, double share) {
+int place = share > PROGRESS * forecastAt ? Forecast.tooMany(wanted, share) : wanted;
+if (place >= wanted || place > best.size()) {
+return;
+}
+forecastAt = share;
+long[] rising = new long[best.size()];
+for (int i = 0; i < rising.length; i++) {
+rising[i] = ~best.get(i + 1);
+}
+Arrays.sort(rising);
+if (rising[place - 1] < bar) {
+bar = rising[place - 1];
+own.note(bar);
+}
+}
+
+@Override
+public boolean mayHaveMissed(List<TopHits.Candidate> hits) {
+if (forecast == null || forecast.lowestBar() == Long.MAX_VALUE) {
+return false;
+}
+return hits.size() < wanted || rankOf(hits.getLast()) > forecast.lowestBar();
+}
+
+private long rankOf(TopHits.Candidate hit) {
+return flip ^ (top.isByScore(depth) ? Values.ordered(hit.score()) : hit.keys().get(depth).number());
+}
+
+private void ruleOutByScore(Window window, float least) throws IOException {
         Matcher scoring = requireNonNull(matcher);
         if (scoring.bestScore() < least) {
             window.reset(window.base(), window.end());
@@ -128,9 +169,9 @@ final class LeadingHits implements HitCollector {
         // From the end, since later documents are newer, and newest first is a common order.
         for (int i = count - 1; i >= 0; i--) {
             batch[i] ^= flip;
-            if (batch[i] < bar || best.size() < wanted) {
+            if (batch[i] < bar || (batch[i] == bar && best.size() < wanted)) {
                 best.insertWithOverflow(~batch[i]);
-                bar = best.size() < wanted ? bar : ~best.top();
+                bar = best.size() < wanted ? bar : Math.min(bar, ~best.top());
             }
         }
         int leading = 0;

@@ -30,7 +30,7 @@ public record BoolClause(
                 required.add(matcher);
             }
         }
-        List<Matcher> scoring = List.copyOf(required.subList(0, must.size()));
+        List<Matcher> parts = new ArrayList<>(required.subList(0, must.size()));
         List<Matcher> optional = Clause.openAll(should, segment);
         int least = required.isEmpty() ? Math.max(1, minimumShould) : minimumShould;
         if (least > 0) {
@@ -40,19 +40,33 @@ public record BoolClause(
             }
             required.add(enough);
         }
-        return new Sum(AllOf.of(required, Clause.openAll(mustNot, segment)), scoring, optional);
+        Matcher matching = AllOf.of(required, Clause.openAll(mustNot, segment));
+
+parts.addAll(optional);
+if (parts.size() == 1 && parts.getFirst().equals(matching)) {
+return matching;
+}
+boolean onlyWords = filter.isEmpty() && mustNot.isEmpty() && (must.isEmpty() || should.isEmpty());
+for (int i = 0; onlyWords && i < parts.size(); i++) {
+onlyWords = parts.get(i) instanceof TermScorer;
+}
+return new Sum(matching, parts, must.size(), onlyWords ? Math.max(least, must.size()) : 0);
     }
 
     private static final class Sum extends ScoringMatcher {
         private final List<Matcher> all;
         private final int required;
 
-        Sum(Matcher matching, List<Matcher> required, List<Matcher> optional) {
-            super(matching);
-            this.all = new ArrayList<>(required);
-            this.required = required.size();
-            all.addAll(optional);
-        }
+        /** If its parts are words, and it matches what has a number of them, that number. Otherwise 0. */
+private final int leastWords;
+
+/** @param required so many of the first parts are */
+Sum(Matcher matching, List<Matcher> parts, int required, int leastWords) {
+super(matching);
+this.all = parts;
+this.required = required;
+this.leastWords = leastWords;
+}
 
         @Override
         public void score(Window matches, float[] scores) throws IOException {
@@ -60,7 +74,11 @@ public record BoolClause(
                 super.score(matches, scores);
                 return;
             }
-            Scores parts = matches.scores();
+            if (all.size() == 1 && required == 1) {
+all.getFirst().score(matches, scores);
+return;
+}
+Scores parts = matches.scores();
             for (int i = 0; i < all.size(); i++) {
                 parts.add(all.get(i), i < required);
             }
@@ -69,8 +87,31 @@ public record BoolClause(
             }
         }
 
-        @Override
-        public float bestScore() throws IOException {
+        /** Scoring its words finds which of them each document has, so it need not match first. */
+@Override
+void addScoresTo(Scores sums, Window matches, boolean known) throws IOException {
+if (leastWords == 0) {
+super.addScoresTo(sums, matches, known);
+return;
+}
+Window its = matches.spare().set(matches);
+Scores parts = its.scores();
+for (Matcher word : all) {
+parts.add(word, false);
+}
+int[] places = its.docs();
+float[] scores = sums.part();
+int count = 0;
+for (int i = 0, size = its.size(); i < size; i++) {
+places[count] = i;
+scores[count] = (float) parts.sum(i);
+count += parts.parts(i) >= leastWords ? 1 : 0;
+}
+sums.addAt(places, count);
+}
+
+@Override
+public float bestScore() throws IOException {
             double sum = 0;
             for (Matcher matcher : all) {
                 sum += matcher.bestScore();

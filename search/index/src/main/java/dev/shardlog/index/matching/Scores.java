@@ -15,6 +15,7 @@ final class Scores {
     private float[] part = new float[0];
     private double[] sums = new double[0];
     private float[] greatest = new float[0];
+private int[] parts = new int[0];
 
     Scores(Window matches) {
         this.matches = matches;
@@ -26,7 +27,9 @@ final class Scores {
         part = ArrayUtil.grow(part, size);
         sums = ArrayUtil.grow(sums, size);
         greatest = ArrayUtil.grow(greatest, size);
-        Arrays.fill(sums, 0, size, 0);
+        parts = ArrayUtil.grow(parts, size);
+Arrays.fill(parts, 0, size, 0);
+Arrays.fill(sums, 0, size, 0);
         Arrays.fill(greatest, 0, size, 0);
         placed = false;
         return this;
@@ -82,18 +85,24 @@ final class Scores {
             int place = some[i];
             sums[place] += part[i];
             greatest[place] = Math.max(greatest[place], part[i]);
+parts[place]++;
         }
     }
 
     long bytes() {
-        return 2L * places.length + 4L * part.length + 8L * sums.length + 4L * greatest.length;
+        return 2L * places.length + 4L * part.length + 8L * sums.length + 4L * (greatest.length + parts.length);
     }
 
     double sum(int place) {
         return sums[place];
     }
 
-    float greatest(int place) {
+    /** How many clauses have scored it. */
+int parts(int place) {
+return parts[place];
+}
+
+float greatest(int place) {
         return greatest[place];
     }
 }

@@ -304,7 +304,8 @@ public final class Translator {
         return new LuceneClause(query, vocabulary::searcherOf, 0);
     }
 
-    String scoped(String name) {
-        return Schema.scoped(index, name);
-    }
+    /** Every segment compares it with the names that it knows, which is quickest if they are the same objects. */
+String scoped(String name) {
+return Schema.scoped(index, name).intern();
+}
 }

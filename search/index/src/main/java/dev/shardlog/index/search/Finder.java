@@ -37,6 +37,7 @@ public final class Finder {
     private final SegmentWorkers workers;
     private final SegmentCache cache;
     private final TermDictionaries dictionaries;
+private final ForecastHistory forecasts = new ForecastHistory();
 
     /** One whose searches build what they derive from segments themselves. */
     public Finder(SegmentWorkers workers, long cacheBytes) {
@@ -82,7 +83,7 @@ public final class Finder {
         Scoring scoring = statistics == null
                 ? new Scoring(TermCounter.of(counted, search, budget), null)
                 : new Scoring(statistics, new TermCounter(counted, budget));
-        HitFinder hits = new HitFinder(segments, search, workers, budget, ahead);
+        HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, ahead);
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
@@ -102,7 +103,7 @@ public final class Finder {
         List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
         Statistics own = TermCounter.of(counted, search, budget);
         Scoring scoring = new Scoring(own, new TermCounter(counted, budget));
-        HitFinder hits = new HitFinder(segments, search, workers, budget, null);
+        HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, null);
         List<IndexerMessages.Part> parts = new ArrayList<>();
         List<Draft> drafts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {

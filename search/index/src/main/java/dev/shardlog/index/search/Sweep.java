@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.hits.Forecast;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.hits.HitCollector;
 import dev.shardlog.index.hits.Sorting;
@@ -40,19 +41,19 @@ final class Sweep {
     private long total;
     private boolean exact = true;
     private float bestScore;
+private @Nullable List<TopHits.Candidate> hits;
 
     Sweep(
             Sorting sorting,
             Search search,
             Clause query,
             boolean sameScores,
-            @Nullable Clause postFilter,
-            Budget budget) {
+            @Nullable Clause postFilter, @Nullable Forecast forecast, Budget budget) {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
         this.budget = budget;
-        this.top = HitCollector.of(sorting, search.page(), sameScores, budget);
+        this.top = HitCollector.of(sorting, search.page(), sameScores, forecast, budget);
         this.matches = new Matches(budget::borrow);
         this.scored = search.page().scored();
         this.scoresAll = scored && search.page().trackScores() && !search.page().isBestFirst();
@@ -155,8 +156,20 @@ final class Sweep {
     }
 
     List<TopHits.Candidate> hits() throws IOException {
-        return top.inOrder();
-    }
+if (hits == null) {
+hits = top.inOrder();
+}
+return hits;
+}
+
+boolean mayHaveMissedHits() throws IOException {
+return top.mayHaveMissed(hits());
+}
+
+/** Takes those of another pass in place of its own. */
+void takeHitsOf(Sweep other) throws IOException {
+hits = other.hits();
+}
 
     Matches matches() {
         return matches;

@@ -1,0 +1,1 @@
+# Foretelling the last hit
