@@ -7,7 +7,6 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Type;
@@ -39,7 +38,7 @@ final class Frames {
     static final int MAX_BYTES = Network.MAX_MESSAGE_BYTES + HEADER_BYTES + 255;
 
     private static final int ATTACHED_AT = 10;
-    private static final int FIRST_GUESS_BYTES = 512;
+
     private static final byte[] NO_NAME = {};
     private static final ClassValue<byte[]> NAMES = new ClassValue<>() {
         @Override
@@ -116,16 +115,15 @@ final class Frames {
     /** Throws a {@link Failure} if the body is too large, or needs a later level. */
     static ByteBuf encode(byte kind, long call, Object body, int level) {
         byte[] name = kind == REQUEST ? NAMES.get(body.getClass()) : NO_NAME;
-        ByteBuf frame = Sockets.BUFFERS.directBuffer(FIRST_GUESS_BYTES);
-        frame.writeInt(0).writeByte(VERSION).writeByte(kind).writeLong(call).writeInt(0);
-        frame.writeByte(name.length).writeBytes(name);
+        FrameOutput out = new FrameOutput(Integer.BYTES + HEADER_BYTES + name.length);
         List<byte[]> arrays;
         try {
-            arrays = Wire.encode(body, level, new ByteBufOutputStream(frame));
+            arrays = Wire.encode(body, level, out);
         } catch (Failure tooNew) {
-            frame.release();
+            out.abandon();
             throw tooNew;
         }
+        ByteBuf frame = out.finish();
         long attached = 0;
         for (byte[] array : arrays) {
             attached += array.length;
@@ -137,7 +135,13 @@ final class Frames {
                     Failure.Kind.TOO_LARGE,
                     "a message of " + length + " bytes; the limit is " + Network.MAX_MESSAGE_BYTES);
         }
-        frame.setInt(0, (int) length).setInt(Integer.BYTES + ATTACHED_AT, (int) attached);
+        int end = frame.writerIndex();
+        frame.writerIndex(0)
+                .writeInt((int) length)
+                .writeByte(VERSION)
+                .writeByte(kind)
+                .writeLong(call);
+        frame.writeInt((int) attached).writeByte(name.length).writeBytes(name).writerIndex(end);
         if (arrays.isEmpty()) {
             return frame;
         }

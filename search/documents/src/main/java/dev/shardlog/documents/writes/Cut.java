@@ -213,12 +213,13 @@ public final class Cut {
         if (!isObject(skeleton)) {
             return Arrays.copyOf(text, text.length - 1);
         }
-        byte[] out = new byte[skeleton.length + text.length - placeholders(skeleton) * (PLACEHOLDER.length + 1)];
+        int left = placeholders(skeleton);
+        byte[] out = new byte[skeleton.length + text.length - left * (PLACEHOLDER.length + 1)];
         int from = 0;
         int at = 0;
         for (int start = 0; start < text.length; ) {
             int mark = JsonSpans.indexOf(skeleton, from, MARK);
-            int end = JsonSpans.indexOf(text, start, (byte) 0);
+            int end = --left == 0 ? text.length - 1 : JsonSpans.indexOf(text, start, (byte) 0);
             at = copy(skeleton, from, mark - 1, out, at);
             at = copy(text, start, end, out, at);
             from = mark + 2;

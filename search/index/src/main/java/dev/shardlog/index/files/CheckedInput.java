@@ -32,6 +32,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     private final long length;
     private final boolean caches;
     private boolean ownsFile;
+    private boolean hasReadAtRandom;
     private @Nullable ReadWindow window;
 
     /** Checked bytes, readable below {@code limit}. The first is at position {@code base}, and the next at {@code at}. */
@@ -199,6 +200,13 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     /** This is how Lucene reads a binary doc value, which is a document. */
     @Override
     public void readBytes(long position, byte[] into, int from, int count) throws IOException {
+        boolean first = !hasReadAtRandom;
+        hasReadAtRandom = true;
+        requireWithin(position, count);
+        if (first && count > 0 && file.cachedPage((int) ((offset + position) >>> PAGE_SHIFT)) == null) {
+            ReadWindow.readOnce(file, offset + position, into, from, count);
+            return;
+        }
         long resumeAt = getFilePointer();
         seek(position);
         copy(into, from, count, false);

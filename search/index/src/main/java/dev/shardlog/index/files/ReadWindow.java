@@ -11,9 +11,25 @@ final class ReadWindow {
     /** A merge passes over deleted documents, and is still a scan. */
     private static final int MAX_GAP_BYTES = 8 << 10;
 
+    /** A new array for each document that a search reads would be a sixth of its garbage. */
+    private static final ThreadLocal<ReadWindow> OF_THREAD = ThreadLocal.withInitial(ReadWindow::new);
+
     private byte[] bytes = new byte[0];
     private long start;
     private int count;
+
+    /** Reads a stretch that is not part of a scan. */
+    static void readOnce(CheckedFile file, long position, byte[] into, int from, int count) throws IOException {
+        ReadWindow window = OF_THREAD.get();
+        for (int done = 0; done < count; ) {
+            window.count = 0;
+            window.cover(file, position + done, count - done);
+            int at = (int) (position + done - window.start);
+            int piece = Math.min(count - done, window.count - at);
+            System.arraycopy(window.bytes, at, into, from + done, piece);
+            done += piece;
+        }
+    }
 
     /** Makes it hold the byte at {@code position}. If that takes a read, it tries for {@code wanted} bytes. */
     void cover(CheckedFile file, long position, int wanted) throws IOException {

@@ -21,7 +21,8 @@ public final class Forecast {
     public Forecast(List<SearchedSegment> segments) {
         this.starts = new long[segments.size() + 1];
         for (SearchedSegment segment : segments) {
-            starts[segment.place() + 1] = starts[segment.place()] + segment.leaf().liveCount();
+            starts[segment.place() + 1] =
+                    starts[segment.place()] + segment.leaf().liveCount();
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.index.hits;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
@@ -9,11 +8,13 @@ import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.model.SortOrder;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one thread's first hits. */
 public interface HitCollector {
     /** @param sameScores whether all matches are known to score alike */
-    static HitCollector of(Sorting sorting, Paging page, boolean sameScores, @Nullable Forecast forecast, Budget budget) {
+    static HitCollector of(
+            Sorting sorting, Paging page, boolean sameScores, @Nullable Forecast forecast, Budget budget) {
         if (page.collapse() != null) {
             return new CollapsedHits(sorting, page, page.collapse().group(), budget);
         }
@@ -24,7 +25,9 @@ public interface HitCollector {
                 || top.isByScore(depth)
                 || (orders.get(depth).by() == SortOrder.By.COLUMN
                         && !orders.get(depth).column().hasTerms());
-        return ranksAlike && page.after().isEmpty() && page.top() > 0 ? new LeadingHits(top, depth, page.top(), forecast) : top;
+        return ranksAlike && page.after().isEmpty() && page.top() > 0
+                ? new LeadingHits(top, depth, page.top(), forecast)
+                : top;
     }
 
     void enter(SearchedSegment next, Matcher itsMatcher) throws IOException;
@@ -40,8 +43,8 @@ public interface HitCollector {
 
     List<TopHits.Candidate> inOrder() throws IOException;
 
-/** Whether its {@link Forecast} may have cost these, its first hits, a better one. */
-default boolean mayHaveMissed(List<TopHits.Candidate> hits) {
-return false;
-}
+    /** Whether its {@link Forecast} may have cost these, its first hits, a better one. */
+    default boolean mayHaveMissed(List<TopHits.Candidate> hits) {
+        return false;
+    }
 }

@@ -27,9 +27,9 @@ final class LeadingHits implements HitCollector {
     private static final int FEW = 32;
 
     /** It makes a forecast each time that it has seen this many times as much. */
-private static final double PROGRESS = 1.4;
+    private static final double PROGRESS = 1.4;
 
-private final TopHits top;
+    private final TopHits top;
     private final int depth;
     private final int wanted;
 
@@ -40,10 +40,10 @@ private final TopHits top;
     private final LongHeap best;
 
     /** No hit has a higher rank, unless the forecast is wrong. */
-private long bar = Long.MAX_VALUE;
+    private long bar = Long.MAX_VALUE;
 
-private final @Nullable Forecast forecast;
-private double forecastAt;
+    private final @Nullable Forecast forecast;
+    private double forecastAt;
 
     private final List<Run> runs = new ArrayList<>();
     private int[] docs = new int[0];
@@ -74,7 +74,7 @@ private double forecastAt;
 
     /** @param depth of the first level on which hits differ, whose ranks must mean the same in all segments */
     LeadingHits(TopHits top, int depth, int wanted, @Nullable Forecast forecast) {
-this.forecast = forecast;
+        this.forecast = forecast;
         this.top = top;
         this.depth = depth;
         this.wanted = wanted;
@@ -94,12 +94,12 @@ this.forecast = forecast;
     public void ruleOut(Window window) throws IOException {
         if (handedOver) {
             top.ruleOut(window);
-return;
-}
-if (forecast != null) {
-foretell(forecast, forecast.shareBefore(requireNonNull(segment), window.base()));
-}
-if (bar < Long.MAX_VALUE && top.isByScore(depth)) {
+            return;
+        }
+        if (forecast != null) {
+            foretell(forecast, forecast.shareBefore(requireNonNull(segment), window.base()));
+        }
+        if (bar < Long.MAX_VALUE && top.isByScore(depth)) {
             ruleOutByScore(window, (float) Values.real(bar ^ flip));
         } else if (bar < Long.MAX_VALUE && window.size() > FEW) {
             ruleOutByLevel(window, top.level(depth));
@@ -107,35 +107,38 @@ if (bar < Long.MAX_VALUE && top.isByScore(depth)) {
     }
 
     private void foretell(Forecast own, double share) {
-int place = share > PROGRESS * forecastAt ? Forecast.tooMany(wanted, share) : wanted;
-if (place >= wanted || place > best.size()) {
-return;
-}
-forecastAt = share;
-long[] rising = new long[best.size()];
-for (int i = 0; i < rising.length; i++) {
-rising[i] = ~best.get(i + 1);
-}
-Arrays.sort(rising);
-if (rising[place - 1] < bar) {
-bar = rising[place - 1];
-own.note(bar);
-}
-}
+        int place = share > PROGRESS * forecastAt ? Forecast.tooMany(wanted, share) : wanted;
+        if (place >= wanted || place > best.size()) {
+            return;
+        }
+        forecastAt = share;
+        long[] rising = new long[best.size()];
+        for (int i = 0; i < rising.length; i++) {
+            rising[i] = ~best.get(i + 1);
+        }
+        Arrays.sort(rising);
+        if (rising[place - 1] < bar) {
+            bar = rising[place - 1];
+            own.note(bar);
+        }
+    }
 
-@Override
-public boolean mayHaveMissed(List<TopHits.Candidate> hits) {
-if (forecast == null || forecast.lowestBar() == Long.MAX_VALUE) {
-return false;
-}
-return hits.size() < wanted || rankOf(hits.getLast()) > forecast.lowestBar();
-}
+    @Override
+    public boolean mayHaveMissed(List<TopHits.Candidate> hits) {
+        if (forecast == null || forecast.lowestBar() == Long.MAX_VALUE) {
+            return false;
+        }
+        return hits.size() < wanted || rankOf(hits.getLast()) > forecast.lowestBar();
+    }
 
-private long rankOf(TopHits.Candidate hit) {
-return flip ^ (top.isByScore(depth) ? Values.ordered(hit.score()) : hit.keys().get(depth).number());
-}
+    private long rankOf(TopHits.Candidate hit) {
+        return flip
+                ^ (top.isByScore(depth)
+                        ? Values.ordered(hit.score())
+                        : hit.keys().get(depth).number());
+    }
 
-private void ruleOutByScore(Window window, float least) throws IOException {
+    private void ruleOutByScore(Window window, float least) throws IOException {
         Matcher scoring = requireNonNull(matcher);
         if (scoring.bestScore() < least) {
             window.reset(window.base(), window.end());

@@ -42,15 +42,15 @@ public record BoolClause(
         }
         Matcher matching = AllOf.of(required, Clause.openAll(mustNot, segment));
 
-parts.addAll(optional);
-if (parts.size() == 1 && parts.getFirst().equals(matching)) {
-return matching;
-}
-boolean onlyWords = filter.isEmpty() && mustNot.isEmpty() && (must.isEmpty() || should.isEmpty());
-for (int i = 0; onlyWords && i < parts.size(); i++) {
-onlyWords = parts.get(i) instanceof TermScorer;
-}
-return new Sum(matching, parts, must.size(), onlyWords ? Math.max(least, must.size()) : 0);
+        parts.addAll(optional);
+        if (parts.size() == 1 && parts.getFirst().equals(matching)) {
+            return matching;
+        }
+        boolean onlyWords = filter.isEmpty() && mustNot.isEmpty() && (must.isEmpty() || should.isEmpty());
+        for (int i = 0; onlyWords && i < parts.size(); i++) {
+            onlyWords = parts.get(i) instanceof TermScorer;
+        }
+        return new Sum(matching, parts, must.size(), onlyWords ? Math.max(least, must.size()) : 0);
     }
 
     private static final class Sum extends ScoringMatcher {
@@ -58,15 +58,15 @@ return new Sum(matching, parts, must.size(), onlyWords ? Math.max(least, must.si
         private final int required;
 
         /** If its parts are words, and it matches what has a number of them, that number. Otherwise 0. */
-private final int leastWords;
+        private final int leastWords;
 
-/** @param required so many of the first parts are */
-Sum(Matcher matching, List<Matcher> parts, int required, int leastWords) {
-super(matching);
-this.all = parts;
-this.required = required;
-this.leastWords = leastWords;
-}
+        /** @param required so many of the first parts are */
+        Sum(Matcher matching, List<Matcher> parts, int required, int leastWords) {
+            super(matching);
+            this.all = parts;
+            this.required = required;
+            this.leastWords = leastWords;
+        }
 
         @Override
         public void score(Window matches, float[] scores) throws IOException {
@@ -75,10 +75,10 @@ this.leastWords = leastWords;
                 return;
             }
             if (all.size() == 1 && required == 1) {
-all.getFirst().score(matches, scores);
-return;
-}
-Scores parts = matches.scores();
+                all.getFirst().score(matches, scores);
+                return;
+            }
+            Scores parts = matches.scores();
             for (int i = 0; i < all.size(); i++) {
                 parts.add(all.get(i), i < required);
             }
@@ -88,30 +88,30 @@ Scores parts = matches.scores();
         }
 
         /** Scoring its words finds which of them each document has, so it need not match first. */
-@Override
-void addScoresTo(Scores sums, Window matches, boolean known) throws IOException {
-if (leastWords == 0) {
-super.addScoresTo(sums, matches, known);
-return;
-}
-Window its = matches.spare().set(matches);
-Scores parts = its.scores();
-for (Matcher word : all) {
-parts.add(word, false);
-}
-int[] places = its.docs();
-float[] scores = sums.part();
-int count = 0;
-for (int i = 0, size = its.size(); i < size; i++) {
-places[count] = i;
-scores[count] = (float) parts.sum(i);
-count += parts.parts(i) >= leastWords ? 1 : 0;
-}
-sums.addAt(places, count);
-}
+        @Override
+        void addScoresTo(Scores sums, Window matches, boolean known) throws IOException {
+            if (leastWords == 0) {
+                super.addScoresTo(sums, matches, known);
+                return;
+            }
+            Window its = matches.spare().set(matches);
+            Scores parts = its.scores();
+            for (Matcher word : all) {
+                parts.add(word, false);
+            }
+            int[] places = its.docs();
+            float[] scores = sums.part();
+            int count = 0;
+            for (int i = 0, size = its.size(); i < size; i++) {
+                places[count] = i;
+                scores[count] = (float) parts.sum(i);
+                count += parts.parts(i) >= leastWords ? 1 : 0;
+            }
+            sums.addAt(places, count);
+        }
 
-@Override
-public float bestScore() throws IOException {
+        @Override
+        public float bestScore() throws IOException {
             double sum = 0;
             for (Matcher matcher : all) {
                 sum += matcher.bestScore();

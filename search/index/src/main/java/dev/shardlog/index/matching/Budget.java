@@ -93,10 +93,10 @@ public final class Budget {
     }
 
     public long spent() {
-return steps.get();
-}
+        return steps.get();
+    }
 
-/** Counts a wildcard or a regular expression. For the search's own thread. */
+    /** Counts a wildcard or a regular expression. For the search's own thread. */
     public void countPattern() {
         if (++patterns > MAX_PATTERNS) {
             throw Failure.invalid("a search may use wildcards and regular expressions at most " + MAX_PATTERNS

@@ -15,7 +15,7 @@ final class Scores {
     private float[] part = new float[0];
     private double[] sums = new double[0];
     private float[] greatest = new float[0];
-private int[] parts = new int[0];
+    private int[] parts = new int[0];
 
     Scores(Window matches) {
         this.matches = matches;
@@ -28,8 +28,8 @@ private int[] parts = new int[0];
         sums = ArrayUtil.grow(sums, size);
         greatest = ArrayUtil.grow(greatest, size);
         parts = ArrayUtil.grow(parts, size);
-Arrays.fill(parts, 0, size, 0);
-Arrays.fill(sums, 0, size, 0);
+        Arrays.fill(parts, 0, size, 0);
+        Arrays.fill(sums, 0, size, 0);
         Arrays.fill(greatest, 0, size, 0);
         placed = false;
         return this;
@@ -85,7 +85,7 @@ Arrays.fill(sums, 0, size, 0);
             int place = some[i];
             sums[place] += part[i];
             greatest[place] = Math.max(greatest[place], part[i]);
-parts[place]++;
+            parts[place]++;
         }
     }
 
@@ -98,11 +98,11 @@ parts[place]++;
     }
 
     /** How many clauses have scored it. */
-int parts(int place) {
-return parts[place];
-}
+    int parts(int place) {
+        return parts[place];
+    }
 
-float greatest(int place) {
+    float greatest(int place) {
         return greatest[place];
     }
 }

@@ -305,7 +305,7 @@ public final class Translator {
     }
 
     /** Every segment compares it with the names that it knows, which is quickest if they are the same objects. */
-String scoped(String name) {
-return Schema.scoped(index, name).intern();
-}
+    String scoped(String name) {
+        return Schema.scoped(index, name).intern();
+    }
 }

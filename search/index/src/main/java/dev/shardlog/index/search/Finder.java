@@ -37,7 +37,7 @@ public final class Finder {
     private final SegmentWorkers workers;
     private final SegmentCache cache;
     private final TermDictionaries dictionaries;
-private final ForecastHistory forecasts = new ForecastHistory();
+    private final ForecastHistory forecasts = new ForecastHistory();
 
     /** One whose searches build what they derive from segments themselves. */
     public Finder(SegmentWorkers workers, long cacheBytes) {

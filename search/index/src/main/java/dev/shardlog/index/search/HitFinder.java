@@ -1,8 +1,8 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.hits.Forecast;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.details.HitDetailer;
+import dev.shardlog.index.hits.Forecast;
 import dev.shardlog.index.hits.HitFetcher;
 import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.hits.TopHits;
@@ -35,19 +35,21 @@ final class HitFinder {
     private final Search search;
     private final SegmentWorkers workers;
     private final ForecastHistory history;
-private final Budget budget;
+    private final Budget budget;
     private final @Nullable HitsAhead ahead;
 
     HitFinder(
             List<SearchedSegment> segments,
             Search search,
-            SegmentWorkers workers, ForecastHistory history, Budget budget,
+            SegmentWorkers workers,
+            ForecastHistory history,
+            Budget budget,
             @Nullable HitsAhead ahead) {
         this.ahead = ahead;
         this.segments = segments;
         this.search = search;
         this.workers = workers;
-this.history = history;
+        this.history = history;
         this.budget = budget;
     }
 
@@ -88,21 +90,24 @@ this.history = history;
         Clause query = translation.get();
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
-long spentBefore = budget.spent();
-Sweep all = sweep(query, postFilter, sorting, wanted, history.allows(scope.index()) ? new Forecast(segments) : null);
-if (!budget.hasTimedOut() && all.mayHaveMissedHits()) {
-history.noteMiss(scope.index());
-// Whether a search passes a limit must not depend on a forecast.
-budget.spend(spentBefore - budget.spent());
-Sweep again = sweep(query, postFilter, sorting, wanted.withAggregations(List.of()), null);
-if (!budget.hasTimedOut()) {
-all.takeHitsOf(again);
-}
-}
-return all;
-}
+        long spentBefore = budget.spent();
+        Sweep all = sweep(
+                query, postFilter, sorting, wanted, history.allows(scope.index()) ? new Forecast(segments) : null);
+        if (!budget.hasTimedOut() && all.mayHaveMissedHits()) {
+            history.noteMiss(scope.index());
+            // Whether a search passes a limit must not depend on a forecast.
+            budget.spend(spentBefore - budget.spent());
+            Sweep again = sweep(query, postFilter, sorting, wanted.withAggregations(List.of()), null);
+            if (!budget.hasTimedOut()) {
+                all.takeHitsOf(again);
+            }
+        }
+        return all;
+    }
 
-private Sweep sweep(Clause query, @Nullable Clause postFilter, Sorting sorting, Search wanted, @Nullable Forecast forecast) throws IOException {
+    private Sweep sweep(
+            Clause query, @Nullable Clause postFilter, Sorting sorting, Search wanted, @Nullable Forecast forecast)
+            throws IOException {
         long documents = 0;
         for (SearchedSegment segment : segments) {
             documents += segment.maxDoc();

@@ -1,7 +1,7 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.hits.Forecast;
 import dev.shardlog.index.aggregations.Matches;
+import dev.shardlog.index.hits.Forecast;
 import dev.shardlog.index.hits.HitCollector;
 import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.hits.TopHits;
@@ -41,14 +41,16 @@ final class Sweep {
     private long total;
     private boolean exact = true;
     private float bestScore;
-private @Nullable List<TopHits.Candidate> hits;
+    private @Nullable List<TopHits.Candidate> hits;
 
     Sweep(
             Sorting sorting,
             Search search,
             Clause query,
             boolean sameScores,
-            @Nullable Clause postFilter, @Nullable Forecast forecast, Budget budget) {
+            @Nullable Clause postFilter,
+            @Nullable Forecast forecast,
+            Budget budget) {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
@@ -156,20 +158,20 @@ private @Nullable List<TopHits.Candidate> hits;
     }
 
     List<TopHits.Candidate> hits() throws IOException {
-if (hits == null) {
-hits = top.inOrder();
-}
-return hits;
-}
+        if (hits == null) {
+            hits = top.inOrder();
+        }
+        return hits;
+    }
 
-boolean mayHaveMissedHits() throws IOException {
-return top.mayHaveMissed(hits());
-}
+    boolean mayHaveMissedHits() throws IOException {
+        return top.mayHaveMissed(hits());
+    }
 
-/** Takes those of another pass in place of its own. */
-void takeHitsOf(Sweep other) throws IOException {
-hits = other.hits();
-}
+    /** Takes those of another pass in place of its own. */
+    void takeHitsOf(Sweep other) throws IOException {
+        hits = other.hits();
+    }
 
     Matches matches() {
         return matches;

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The oldest products are the best here, so a forecast from the first matches sets its bar too high. */
-class ForecastTest {
+class ForecastSearchTest {
     private static final int PRODUCTS = 9_000;
     private static final List<String> SHAPES = List.of(
             "'query': {'match': {'title': 'lamp oak'}}",
@@ -32,8 +32,11 @@ class ForecastTest {
     @Test
     void aWrongForecastChangesNoAnswer() throws Exception {
         StoredIndex index = new StoredIndex(
-                "shop", "{\"title\": {\"type\": \"text\"}, \"price\": {\"type\": \"long\"}, \"stock\": {\"type\": \"long\"}}");
-        index.write(IntStream.range(0, PRODUCTS).mapToObj(ForecastTest::product).toList());
+                "shop",
+                "{\"title\": {\"type\": \"text\"}, \"price\": {\"type\": \"long\"}, \"stock\": {\"type\": \"long\"}}");
+        index.write(IntStream.range(0, PRODUCTS)
+                .mapToObj(ForecastSearchTest::product)
+                .toList());
         index.settle();
         List<View> views = index.acquire();
 
