@@ -139,7 +139,10 @@ public record HistogramAggregation(
             if (sum.documents >= minDocuments) {
                 double key = edgeOf(Values.real(step.number()));
                 merger.fill(
-                        AggregationMerger.addBucket(list, Double.toString(key)).put("key", key), children, sum);
+                        AggregationMerger.addBucket(list, keyed ? Double.toString(key) : "")
+                                .put("key", key),
+                        children,
+                        sum);
             }
         });
     }

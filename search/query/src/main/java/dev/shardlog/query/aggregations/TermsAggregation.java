@@ -154,9 +154,13 @@ public record TermsAggregation(
     public void merge(AggregationMerger merger, ObjectNode json, List<Aggregation> children, List<Partial> parts) {
         Map<Key, MergedBucket> sums = MergedBucket.byKey(parts);
         Comparator<Bucket> whole = comparing(order);
+        boolean byCount = keepsCommonest();
         PriorityQueue<Bucket> first = new PriorityQueue<>(whole.reversed());
         sums.forEach((key, sum) -> {
-            if (sum.documents >= minDocuments) {
+            boolean isOut = byCount
+                    && first.size() == size
+                    && sum.documents < first.element().documents();
+            if (sum.documents >= minDocuments && !isOut) {
                 Bucket bucket = sum.forOrdering(key, order, children.size());
                 if (first.size() < size) {
                     first.add(bucket);
@@ -167,9 +171,7 @@ public record TermsAggregation(
             }
         });
         List<Bucket> shown = first.stream().sorted(whole).toList();
-        long error = keepsCommonest()
-                ? Buckets.among(parts).mapToLong(Buckets::error).sum()
-                : 0;
+        long error = byCount ? Buckets.among(parts).mapToLong(Buckets::error).sum() : 0;
         // The answer is settled if every bucket that is shown is complete, and no other could reach the last of them.
         long bar = shown.size() == size ? shown.getLast().documents() : minDocuments;
         List<Key> doubtful = error == 0 || error >= bar ? List.of() : doubtful(sums, error, bar);
@@ -180,8 +182,10 @@ public record TermsAggregation(
                     error < bar ? seeking(doubtful) : withCandidates(thoroughCandidates),
                     lacking(parts, doubtful));
         }
-        long all = Buckets.among(parts).mapToLong(Buckets::otherDocuments).sum()
-                + sums.values().stream().mapToLong(sum -> sum.documents).sum();
+        long all = Buckets.among(parts).mapToLong(Buckets::otherDocuments).sum();
+        for (MergedBucket sum : sums.values()) {
+            all += sum.documents;
+        }
         json.put("doc_count_error_upper_bound", (settled ? 0 : error) + merger.unseen());
         json.put(
                 "sum_other_doc_count",

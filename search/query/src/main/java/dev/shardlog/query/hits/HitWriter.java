@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -88,9 +89,11 @@ public final class HitWriter {
     }
 
     private void count(SearchHit hit) {
-        memory.accept(HIT_BYTES
-                + hit.document().source().length
-                + hit.sort().stream().mapToLong(key -> 64 + 2 * key.termBytes()).sum());
+        long bytes = (long) HIT_BYTES + hit.document().source().length;
+        for (Key key : hit.sort()) {
+            bytes += 64 + 2 * key.termBytes();
+        }
+        memory.accept(bytes);
     }
 
     private void putSource(ObjectNode hit, byte[] source) {

@@ -22,12 +22,14 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
     private static final int FEW_PATTERNS = 16;
 
     public SourceFilter {
-        if (includes.size() + excludes.size() > MAX_PATTERNS
-                || Stream.concat(includes.stream(), excludes.stream())
-                        .anyMatch(it -> it.length() > Mapping.MAX_PATH_CHARS)) {
+        if (includes.size() + excludes.size() > MAX_PATTERNS || anyIsLong(includes) || anyIsLong(excludes)) {
             throw Failure.invalid("[_source] may have at most " + MAX_PATTERNS + " patterns, of "
                     + Mapping.MAX_PATH_CHARS + " characters each");
         }
+    }
+
+    private static boolean anyIsLong(List<String> patterns) {
+        return !patterns.isEmpty() && patterns.stream().anyMatch(it -> it.length() > Mapping.MAX_PATH_CHARS);
     }
 
     /** Reads the {@code _source} of a request; null means that no source is wanted. */
