@@ -102,7 +102,7 @@ We guessed the object log's windows, or the brokers' regrouping. The kernel's co
 | Requests in the disk's queue | 1 to 6 | 23, 24 | 5 to 14 |
 
 Indexers write about 200 MB/s of segments and sync none, since most are soon merged away. The kernel lets them pile up, and then writes 5 GB at once. On a disk that is shared, the store's and the metadata's syncs wait behind that.
-When it comes depends on the machine's memory. **It is not fixed.** The likely cure is to sync a large merged segment in pieces as it is written.
+When it comes depends on the machine's memory. [Large files now go to the disk in pieces](steady-disk.md).
 
 ## Trials that gained nothing
 
