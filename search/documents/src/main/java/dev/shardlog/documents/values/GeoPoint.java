@@ -30,21 +30,17 @@ public record GeoPoint(double lat, double lon) {
         return Long.expand(row, LAT_BITS) | Long.expand(column, LON_BITS);
     }
 
-    /** The rounded latitude of an indexed form. */
-    public static int rowOf(long code) {
-        return (int) Long.compress(code, LAT_BITS);
-    }
+    /** A number in the order of the latitudes of indexed forms. */
+public static long latRankOf(long code) { return code & LAT_BITS; }
 
-    /** The rounded longitude of an indexed form. */
-    public static int columnOf(long code) {
-        return (int) Long.compress(code, LON_BITS);
-    }
+/** The same for their longitudes. */
+public static long lonRankOf(long code) { return (code & LON_BITS) << 1; }
 
     public static double latOf(long code) {
-        return rowOf(code) * LAT_STEP;
+        return (int) Long.compress(code, LAT_BITS) * LAT_STEP;
     }
 
     public static double lonOf(long code) {
-        return columnOf(code) * LON_STEP;
+        return (int) Long.compress(code, LON_BITS) * LON_STEP;
     }
 }

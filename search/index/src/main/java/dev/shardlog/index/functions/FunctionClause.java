@@ -125,12 +125,12 @@ public record FunctionClause(
             return Math.nextUp(asked.boostMode().join(inner.bestScore(), greatestFactor()));
         }
 
-        /** To reach a score, the query must give what the greatest factor cannot. */
+        /** To reach a score, the query must give what the greatest factor cannot, and the factor what the query cannot. */
         @Override
         public ScoreFilter rivals() throws IOException {
             ScoreFilter ofQuery = inner.rivals();
             double factor = greatestFactor();
-            return (window, score) -> ofQuery.retain(
+            float best = inner.bestScore(); return (window, score) -> { ofQuery.retain(
                     window,
                     switch (asked.boostMode()) {
                         case MULTIPLY -> factor == 0 ? 0 : MARGIN * score / factor;
@@ -138,7 +138,8 @@ public record FunctionClause(
                         case AVG -> 2 * MARGIN * score - factor;
                         case MIN -> score;
                         case MAX, REPLACE -> 0;
-                    });
+                    }); factors.narrow(window, switch (asked.boostMode()) {
+case MULTIPLY -> MARGIN * score / best; case SUM -> MARGIN * score - best; case AVG -> 2 * MARGIN * score - best; case MIN, REPLACE -> MARGIN * score; case MAX -> 0; }); };
         }
     }
 }

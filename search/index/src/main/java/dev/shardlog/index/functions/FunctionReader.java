@@ -1,5 +1,8 @@
 package dev.shardlog.index.functions;
 
+import dev.shardlog.index.geo.Ruler;
+import dev.shardlog.index.matching.Window;
+import java.util.function.DoubleUnaryOperator;
 import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.hits.FieldReader;
@@ -26,7 +29,10 @@ interface FunctionReader {
         return 1;
     }
 
-    static FunctionReader open(@Nullable ScoreFunction function, String index, SearchedSegment segment)
+    /** Removes some of the documents whose number is below a limit, if that is quicker than reading it. */
+default void narrow(Window window, double least) throws IOException {}
+
+static FunctionReader open(@Nullable ScoreFunction function, String index, SearchedSegment segment)
             throws IOException {
         return switch (function) {
             case null -> (docs, count, into) -> Arrays.fill(into, 0, count, 1);
@@ -35,29 +41,8 @@ interface FunctionReader {
                         value,
                         FieldReader.of(segment, index, value.column(), null).rounding(),
                         segment.maxDoc());
-            case ScoreFunction.Decay decay -> {
-                FieldReader values =
-                        FieldReader.of(segment, index, decay.column(), null).rounding();
-                yield (docs, count, into) -> fold(
-                        values,
-                        docs,
-                        count,
-                        into,
-                        1,
-                        number -> decay.of(decay.column().valueOf(number)),
-                        Math::max);
-            }
-            case ScoreFunction.Nearness nearness -> {
-                FieldReader values = FieldReader.of(segment, index, nearness.column(), null);
-                yield (docs, count, into) -> fold(
-                        values,
-                        docs,
-                        count,
-                        into,
-                        0,
-                        number -> nearness.of(nearness.column().valueOf(number)),
-                        Math::max);
-            }
+            case ScoreFunction.Decay decay -> new Falling(FieldReader.of(segment, index, decay.column(), null).rounding(), 1, number -> decay.of(decay.column().valueOf(number)), decay::reachOf);
+            case ScoreFunction.Nearness nearness -> new Falling(FieldReader.of(segment, index, nearness.column(), null), 0, number -> nearness.of(nearness.column().valueOf(number)), nearness::reachOf);
             case ScoreFunction.RankCurve curve ->
                 new OfRank(curve, FieldReader.of(segment, index, curve.column(), null), segment.maxDoc());
             case ScoreFunction.Shuffle(long seed) -> {
@@ -98,7 +83,19 @@ interface FunctionReader {
         });
     }
 
-    record OfRank(ScoreFunction.RankCurve curve, FieldReader values, int maxDoc) implements FunctionReader {
+    /**
+ * A function that falls with the distance from an origin.
+ *
+ * @param none the number of a document that has no value
+ * @param reach the distance at which it has fallen to a number
+ */
+record Falling(FieldReader values, double none, LongToDoubleFunction worth, DoubleUnaryOperator reach) implements FunctionReader {
+@Override public void read(int[] docs, int count, double[] into) throws IOException { fold(values, docs, count, into, none, worth, Math::max); }
+
+@Override public void narrow(Window window, double least) throws IOException { Ruler ruler = values.ruler();
+if (ruler != null && least > 0 && least < 1) { ruler.narrow(window, reach.applyAsDouble(least), none >= least); } } }
+
+record OfRank(ScoreFunction.RankCurve curve, FieldReader values, int maxDoc) implements FunctionReader {
         @Override
         public void read(int[] docs, int count, double[] into) throws IOException {
             fold(values, docs, count, into, 0, curve::of, Math::max);

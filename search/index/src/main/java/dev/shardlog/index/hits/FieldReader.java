@@ -48,6 +48,8 @@ public final class FieldReader {
     /** The field's path, if its longs have to stay apart as doubles. */
     private @Nullable String exactPath;
 
+private @Nullable Ruler ruler;
+
     public FieldReader(ColumnReader numbers) {
         this(numbers, null, null, null);
     }
@@ -69,7 +71,7 @@ public final class FieldReader {
         String field = Schema.scoped(index, column.path());
         Long otherwise = missing == null ? null : column.hasTerms() ? NO_TERM : (Long) missing.number();
         if (column.origins() != null) {
-            return new FieldReader(segment.column(field, false), new Ruler(column.origins()), null, otherwise);
+            FieldReader points = new FieldReader(segment.column(field, false)); points.ruler = new Ruler(column.origins(), segment, field); return points;
         }
         if (column.type() == FieldType.BOOLEAN) {
             ColumnReader terms = segment.column(field, true);
@@ -121,14 +123,11 @@ public final class FieldReader {
     }
 
     /** Null unless it gives the distances of points. */
-    @Nullable
-    Ruler ruler() {
-        return convert instanceof Ruler ruler ? ruler : null;
-    }
+    public @Nullable Ruler ruler() { return ruler; }
 
     /** Whether it gives just what its {@link #column} does. */
     public boolean isDirect() {
-        return convert == null && missing == null;
+        return convert == null && missing == null && ruler == null;
     }
 
     /** Like {@link ColumnReader#read}. */
@@ -136,7 +135,7 @@ public final class FieldReader {
         if (isDirect()) {
             column.read(docs, count, batches);
             return;
-        }
+        } Ruler measuring = ruler; if (measuring != null) { column.read(docs, count, batch -> { measuring.measure(batch); batches.accept(batch); }); return; }
         for (int from = 0; from < count; from += BATCH) {
             int[] some = Arrays.copyOfRange(docs, from, Math.min(count, from + BATCH));
             readAll(column, some, first);
@@ -183,7 +182,7 @@ public final class FieldReader {
 
     /** No document in the block that has this one has a higher number, or else a lower one, counting {@code none} for none. */
     public long bound(int doc, boolean highest, long none) {
-        if (convert instanceof Ruler) {
+        if (ruler != null) {
             return highest ? Long.MAX_VALUE : Math.min(Values.ordered(0), none);
         }
         Bounds bounds = column.column().bounds();

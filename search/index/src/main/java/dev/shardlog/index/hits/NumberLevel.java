@@ -1,5 +1,6 @@
 package dev.shardlog.index.hits;
 
+import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.columns.Sketch;
 import dev.shardlog.index.geo.Ruler;
 import dev.shardlog.index.matching.Window;
@@ -66,7 +67,7 @@ final class NumberLevel implements Level {
     public void narrow(Window window, long limit, boolean highest) throws IOException {
         Ruler ruler = values.ruler();
         if (ruler != null && !highest) {
-            ruler.narrow(window, values.column(), limit);
+            ruler.narrow(window, Values.real(limit), false);
         }
 
         Sketch sketch = values.isDirect() ? values.column().sketch() : null;

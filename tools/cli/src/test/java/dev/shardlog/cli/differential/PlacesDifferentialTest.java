@@ -53,7 +53,9 @@ class PlacesDifferentialTest {
             "'query':{'function_score':{'query':{'range':{'id':{'lt':8}}},'linear':{'at':{'origin':$P,'scale':'9000km','decay':0.2}}}}",
             "'query':{'nested':{'path':'stores','score_mode':'max','query':{'function_score':{'exp':{'stores.at':{'origin':$P,'scale':$D}}}}}}",
             "'query':{'distance_feature':{'field':'at','origin':$P,'pivot':$D}}",
-            "'size':0,'aggs':{'s':{'nested':{'path':'stores'},'aggs':{'near':{'filter':" + IN_STOCK + "}}}}");
+            "'query':{'function_score':{'query':{'range':{'id':{'gt':50}}},'functions':[{'exp':{'at':{'origin':$P,'scale':$D}},'weight':3}],'boost_mode':'sum'}},'from':1700,'size':30",
+"'query':{'function_score':{'query':{'exists':{'field':'at'}},'linear':{'at':{'origin':$P,'scale':$D,'offset':'1km'}},'boost_mode':'replace'}}",
+"'size':0,'aggs':{'s':{'nested':{'path':'stores'},'aggs':{'near':{'filter':" + IN_STOCK + "}}}}");
 
     private final RandomGenerator random = new Random(SearchDifferentialTest.SEED);
 
