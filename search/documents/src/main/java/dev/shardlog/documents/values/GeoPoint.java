@@ -31,10 +31,14 @@ public record GeoPoint(double lat, double lon) {
     }
 
     /** A number in the order of the latitudes of indexed forms. */
-public static long latRankOf(long code) { return code & LAT_BITS; }
+    public static long latRankOf(long code) {
+        return code & LAT_BITS;
+    }
 
-/** The same for their longitudes. */
-public static long lonRankOf(long code) { return (code & LON_BITS) << 1; }
+    /** The same for their longitudes. */
+    public static long lonRankOf(long code) {
+        return (code & LON_BITS) << 1;
+    }
 
     public static double latOf(long code) {
         return (int) Long.compress(code, LAT_BITS) * LAT_STEP;

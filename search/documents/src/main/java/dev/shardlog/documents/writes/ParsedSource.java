@@ -13,10 +13,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * A source that has been read once, for all that applying it takes: its check, the count of its terms, its {@link Cut}, and the
- * changes to columns. It is for {@linkplain JsonCursor usual} JSON, all of whose names are mapped, with no copies, completions or points,
+ * changes to columns. It is for {@linkplain JsonCursor usual} JSON, all of whose names are mapped, with no copies, completions or lists of points,
  * and whose nested objects stand alone. Each value is left to the {@link DocumentWalker}, and it never rejects a source.
  */
 public final class ParsedSource {
@@ -90,7 +91,7 @@ public final class ParsedSource {
         ParsedSource parsed = new ParsedSource(fields, mapping, fields.rootOf(mapping), source, rules);
         try {
             return parsed.read() ? parsed : null;
-        } catch (Failure judgedByTheParser) {
+        } catch (Failure | JacksonException judgedByTheParser) {
             return null;
         }
     }
@@ -124,12 +125,16 @@ public final class ParsedSource {
         return field.rare() == null
                 || (!field.options().disabled()
                         && field.type() != FieldType.COMPLETION
-                        && field.type() != FieldType.GEO_POINT);
+                        && !(field.type() == FieldType.GEO_POINT
+                                && field.options().late()));
     }
 
     private boolean value(Node node, Part part, int depth) {
         if (values.size() + children.size() == MOST_VALUES || fields.isFull()) {
             return false;
+        }
+        if (node.field.type() == FieldType.GEO_POINT && json.peek() != '"' && json.peek() != 'n') {
+            return point(node, part);
         }
         return switch (json.peek()) {
             case '[' -> array(node, part, depth + 1);
@@ -154,6 +159,29 @@ public final class ParsedSource {
             }
         } while (json.takeMark(','));
         return json.takeEnd(']');
+    }
+
+    /** Takes an object or an array of scalars, as one value. */
+    private boolean point(Node node, Part part) {
+        int start = json.at;
+        boolean named = json.takeMark('{');
+        if (!named && !json.takeMark('[')) {
+            return false;
+        }
+        do {
+            if ((named && !json.takeName()) || !json.takeScalar()) {
+                return false;
+            }
+        } while (json.takeMark(','));
+        if (!json.takeEnd(named ? '}' : ']') || walker == null) {
+            return false;
+        }
+        Value value = new Value(node, start, json.at, part);
+        values.add(value);
+        value.typedFrom = typed.size();
+        walker.single(node.path, node.field, json.bytes, start, json.at);
+        value.typedTo = typed.size();
+        return true;
     }
 
     /** Null unless it stands alone. */

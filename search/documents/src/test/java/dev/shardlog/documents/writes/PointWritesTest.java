@@ -47,7 +47,12 @@ class PointWritesTest {
             "null",
             "[]",
             "[null,[]]",
-            "[91,91]");
+            "[91,91]",
+            "{ 'lat' : 1 , 'lon' : '2' } ",
+            "[ 1 , 2 ] ",
+            "{'lat':1,'lat':2}",
+            "[1,2}",
+            "['1,2','3,4']");
     private static final List<String> SHAPES = List.of(
             "{'o':{'at':$}}",
             "{'o':{'at':$},'stock':1}",
@@ -78,16 +83,19 @@ class PointWritesTest {
     /** Throws if the source cannot be indexed. */
     private static List<Long> pointsOf(Mapping mapping, byte[] source) {
         List<Long> points = new ArrayList<>();
-        assertThat(DocumentWalker.walk(mapping, source, new DocumentWalker.Sink() {
-                    @Override
-                    public void number(String path, Field field, long value) {
-                        if (field.type() == FieldType.GEO_POINT) {
-                            points.add(value);
-                        }
-                    }
-                }))
-                .isEmpty();
+        assertThat(DocumentWalker.walk(mapping, source, addingTo(points))).isEmpty();
         return points;
+    }
+
+    private static DocumentWalker.Sink addingTo(List<Long> points) {
+        return new DocumentWalker.Sink() {
+            @Override
+            public void number(String path, Field field, long value) {
+                if (field.type() == FieldType.GEO_POINT) {
+                    points.add(value);
+                }
+            }
+        };
     }
 
     @Test
@@ -110,6 +118,36 @@ class PointWritesTest {
             before = points;
         }
         assertThat(byText).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void theQuickReaderOfSourcesAgreesWithTheParser() {
+        OneShard shard = new OneShard();
+        declare(
+                shard,
+                Declaration.ofNewIndex(
+                        json(
+                                "{'mappings':{'properties':{'o':{'type':'nested','properties':{'at':{'type':'geo_point'}}}}}}")));
+        int taken = 0;
+        for (String one : VALUES) {
+            for (String other : VALUES) {
+                byte[] source = ("{'o':[{'at':" + one + "},{'at':" + other + "}]}")
+                        .replace('\'', '"')
+                        .getBytes(UTF_8);
+                ParsedSource parsed = ParsedSource.of(new FieldTree(), shard.mapping(), source, LogRecord.LATEST_RULES);
+                if (parsed != null) {
+                    List<Long> points = new ArrayList<>();
+                    parsed.walk(addingTo(points));
+                    assertThat(points).isEqualTo(pointsOf(shard.mapping(), source));
+                    assertThat(parsed.cut().skeleton())
+                            .isEqualTo(Cut.of(shard.mapping(), source).skeleton());
+                    assertThat(parsed.cut().textHash())
+                            .isEqualTo(Cut.of(shard.mapping(), source).textHash());
+                    taken++;
+                }
+            }
+        }
+        assertThat(taken).isGreaterThan(50);
     }
 
     @Test

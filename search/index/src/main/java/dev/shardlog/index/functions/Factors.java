@@ -101,10 +101,14 @@ final class Factors {
     }
 
     /** Removes some of the documents whose factor is below a limit. It can only for a lone function that applies to all. */
-void narrow(Window window, double least) throws IOException {
-if (asked.functions().size() == 1 && asked.functions().getFirst().filter() == null) { Source only = sources.getFirst(); only.reader().narrow(window, least / only.weight()); } }
+    void narrow(Window window, double least) throws IOException {
+        if (asked.functions().size() == 1 && asked.functions().getFirst().filter() == null) {
+            Source only = sources.getFirst();
+            only.reader().narrow(window, least / only.weight());
+        }
+    }
 
-/** No document's factor is higher. */
+    /** No document's factor is higher. */
     double greatest() {
         double most = asked.scoreMode() == FunctionScore.ScoreMode.MULTIPLY ? 1 : 0;
         for (Source source : sources) {

@@ -130,16 +130,27 @@ public record FunctionClause(
         public ScoreFilter rivals() throws IOException {
             ScoreFilter ofQuery = inner.rivals();
             double factor = greatestFactor();
-            float best = inner.bestScore(); return (window, score) -> { ofQuery.retain(
-                    window,
-                    switch (asked.boostMode()) {
-                        case MULTIPLY -> factor == 0 ? 0 : MARGIN * score / factor;
-                        case SUM -> MARGIN * score - factor;
-                        case AVG -> 2 * MARGIN * score - factor;
-                        case MIN -> score;
-                        case MAX, REPLACE -> 0;
-                    }); factors.narrow(window, switch (asked.boostMode()) {
-case MULTIPLY -> MARGIN * score / best; case SUM -> MARGIN * score - best; case AVG -> 2 * MARGIN * score - best; case MIN, REPLACE -> MARGIN * score; case MAX -> 0; }); };
+            float best = inner.bestScore();
+            return (window, score) -> {
+                ofQuery.retain(
+                        window,
+                        switch (asked.boostMode()) {
+                            case MULTIPLY -> factor == 0 ? 0 : MARGIN * score / factor;
+                            case SUM -> MARGIN * score - factor;
+                            case AVG -> 2 * MARGIN * score - factor;
+                            case MIN -> score;
+                            case MAX, REPLACE -> 0;
+                        });
+                factors.narrow(
+                        window,
+                        switch (asked.boostMode()) {
+                            case MULTIPLY -> MARGIN * score / best;
+                            case SUM -> MARGIN * score - best;
+                            case AVG -> 2 * MARGIN * score - best;
+                            case MIN, REPLACE -> MARGIN * score;
+                            case MAX -> 0;
+                        });
+            };
         }
     }
 }

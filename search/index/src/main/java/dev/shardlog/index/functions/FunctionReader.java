@@ -1,18 +1,18 @@
 package dev.shardlog.index.functions;
 
-import dev.shardlog.index.geo.Ruler;
-import dev.shardlog.index.matching.Window;
-import java.util.function.DoubleUnaryOperator;
 import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.index.columns.DocSet;
+import dev.shardlog.index.geo.Ruler;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.queries.ScoreFunction;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -30,9 +30,9 @@ interface FunctionReader {
     }
 
     /** Removes some of the documents whose number is below a limit, if that is quicker than reading it. */
-default void narrow(Window window, double least) throws IOException {}
+    default void narrow(Window window, double least) throws IOException {}
 
-static FunctionReader open(@Nullable ScoreFunction function, String index, SearchedSegment segment)
+    static FunctionReader open(@Nullable ScoreFunction function, String index, SearchedSegment segment)
             throws IOException {
         return switch (function) {
             case null -> (docs, count, into) -> Arrays.fill(into, 0, count, 1);
@@ -41,8 +41,18 @@ static FunctionReader open(@Nullable ScoreFunction function, String index, Searc
                         value,
                         FieldReader.of(segment, index, value.column(), null).rounding(),
                         segment.maxDoc());
-            case ScoreFunction.Decay decay -> new Falling(FieldReader.of(segment, index, decay.column(), null).rounding(), 1, number -> decay.of(decay.column().valueOf(number)), decay::reachOf);
-            case ScoreFunction.Nearness nearness -> new Falling(FieldReader.of(segment, index, nearness.column(), null), 0, number -> nearness.of(nearness.column().valueOf(number)), nearness::reachOf);
+            case ScoreFunction.Decay decay ->
+                new Falling(
+                        FieldReader.of(segment, index, decay.column(), null).rounding(),
+                        1,
+                        number -> decay.of(decay.column().valueOf(number)),
+                        decay::reachOf);
+            case ScoreFunction.Nearness nearness ->
+                new Falling(
+                        FieldReader.of(segment, index, nearness.column(), null),
+                        0,
+                        number -> nearness.of(nearness.column().valueOf(number)),
+                        nearness::reachOf);
             case ScoreFunction.RankCurve curve ->
                 new OfRank(curve, FieldReader.of(segment, index, curve.column(), null), segment.maxDoc());
             case ScoreFunction.Shuffle(long seed) -> {
@@ -84,18 +94,28 @@ static FunctionReader open(@Nullable ScoreFunction function, String index, Searc
     }
 
     /**
- * A function that falls with the distance from an origin.
- *
- * @param none the number of a document that has no value
- * @param reach the distance at which it has fallen to a number
- */
-record Falling(FieldReader values, double none, LongToDoubleFunction worth, DoubleUnaryOperator reach) implements FunctionReader {
-@Override public void read(int[] docs, int count, double[] into) throws IOException { fold(values, docs, count, into, none, worth, Math::max); }
+     * A function that falls with the distance from an origin.
+     *
+     * @param none the number of a document that has no value
+     * @param reach the distance at which it has fallen to a number
+     */
+    record Falling(FieldReader values, double none, LongToDoubleFunction worth, DoubleUnaryOperator reach)
+            implements FunctionReader {
+        @Override
+        public void read(int[] docs, int count, double[] into) throws IOException {
+            fold(values, docs, count, into, none, worth, Math::max);
+        }
 
-@Override public void narrow(Window window, double least) throws IOException { Ruler ruler = values.ruler();
-if (ruler != null && least > 0 && least < 1) { ruler.narrow(window, reach.applyAsDouble(least), none >= least); } } }
+        @Override
+        public void narrow(Window window, double least) throws IOException {
+            Ruler ruler = values.ruler();
+            if (ruler != null && least > 0 && least < 1) {
+                ruler.narrow(window, reach.applyAsDouble(least), none >= least);
+            }
+        }
+    }
 
-record OfRank(ScoreFunction.RankCurve curve, FieldReader values, int maxDoc) implements FunctionReader {
+    record OfRank(ScoreFunction.RankCurve curve, FieldReader values, int maxDoc) implements FunctionReader {
         @Override
         public void read(int[] docs, int count, double[] into) throws IOException {
             fold(values, docs, count, into, 0, curve::of, Math::max);

@@ -89,22 +89,31 @@ public record Area(
     }
 
     /** The same, but those with no point stay too. */
-void removeOutside(Window window, ColumnReader points) throws IOException {
-int[] docs = window.docs();
-Window outside = window.spare();
-int[] inside = new int[window.size()]; int[] count = {0};
-points.read(docs, window.size(), entries -> { for (int i = 0; i < entries.size; i++) { outside.add(entries.docs[i]); }
-count[0] = select(entries, inside, count[0]); });
-outside.remove(outside.spare().set(inside, 0, count[0]));
-window.remove(outside); }
+    void removeOutside(Window window, ColumnReader points) throws IOException {
+        int[] docs = window.docs();
+        Window outside = window.spare();
+        int[] inside = new int[window.size()];
+        int[] count = {0};
+        points.read(docs, window.size(), entries -> {
+            for (int i = 0; i < entries.size; i++) {
+                outside.add(entries.docs[i]);
+            }
+            count[0] = select(entries, inside, count[0]);
+        });
+        outside.remove(outside.spare().set(inside, 0, count[0]));
+        window.remove(outside);
+    }
 
-private int select(Entries entries, int[] into, int size) {
+    private int select(Entries entries, int[] into, int size) {
         int[] docs = entries.docs;
         long[] codes = entries.values;
-        long least = GeoPoint.code(south, west); long most = GeoPoint.code(north, east);
-long bottom = GeoPoint.latRankOf(least); long left = GeoPoint.lonRankOf(least);
-// Ranks are even, so half of a difference keeps its order, and leaves the sign free.
-long height = south > north ? -1 : (GeoPoint.latRankOf(most) - bottom) >>> 1; long width = (GeoPoint.lonRankOf(most) - left) >>> 1;
+        long least = GeoPoint.code(south, west);
+        long most = GeoPoint.code(north, east);
+        long bottom = GeoPoint.latRankOf(least);
+        long left = GeoPoint.lonRankOf(least);
+        // Ranks are even, so half of a difference keeps its order, and leaves the sign free.
+        long height = south > north ? -1 : (GeoPoint.latRankOf(most) - bottom) >>> 1;
+        long width = (GeoPoint.lonRankOf(most) - left) >>> 1;
         int inBox = 0;
         // This has no branch, which would be mispredicted.
         for (int i = 0, all = entries.size; i < all; i++) {

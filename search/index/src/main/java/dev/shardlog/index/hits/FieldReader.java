@@ -48,7 +48,7 @@ public final class FieldReader {
     /** The field's path, if its longs have to stay apart as doubles. */
     private @Nullable String exactPath;
 
-private @Nullable Ruler ruler;
+    private @Nullable Ruler ruler;
 
     public FieldReader(ColumnReader numbers) {
         this(numbers, null, null, null);
@@ -71,7 +71,9 @@ private @Nullable Ruler ruler;
         String field = Schema.scoped(index, column.path());
         Long otherwise = missing == null ? null : column.hasTerms() ? NO_TERM : (Long) missing.number();
         if (column.origins() != null) {
-            FieldReader points = new FieldReader(segment.column(field, false)); points.ruler = new Ruler(column.origins(), segment, field); return points;
+            FieldReader points = new FieldReader(segment.column(field, false));
+            points.ruler = new Ruler(column.origins(), segment, field);
+            return points;
         }
         if (column.type() == FieldType.BOOLEAN) {
             ColumnReader terms = segment.column(field, true);
@@ -123,7 +125,9 @@ private @Nullable Ruler ruler;
     }
 
     /** Null unless it gives the distances of points. */
-    public @Nullable Ruler ruler() { return ruler; }
+    public @Nullable Ruler ruler() {
+        return ruler;
+    }
 
     /** Whether it gives just what its {@link #column} does. */
     public boolean isDirect() {
@@ -135,7 +139,15 @@ private @Nullable Ruler ruler;
         if (isDirect()) {
             column.read(docs, count, batches);
             return;
-        } Ruler measuring = ruler; if (measuring != null) { column.read(docs, count, batch -> { measuring.measure(batch); batches.accept(batch); }); return; }
+        }
+        Ruler measuring = ruler;
+        if (measuring != null) {
+            column.read(docs, count, batch -> {
+                measuring.measure(batch);
+                batches.accept(batch);
+            });
+            return;
+        }
         for (int from = 0; from < count; from += BATCH) {
             int[] some = Arrays.copyOfRange(docs, from, Math.min(count, from + BATCH));
             readAll(column, some, first);

@@ -153,9 +153,16 @@ public sealed interface ScoreFunction {
             };
         }
 
-/** How far from the origin it falls to a value between 0 and 1. */
-public double reachOf(double value) { return offset + scale * switch (curve) {
-case GAUSS -> Math.sqrt(Math.log(value) / Math.log(decay)); case EXP -> Math.log(value) / Math.log(decay); case LINEAR -> (1 - value) / (1 - decay); }; }
+        /** How far from the origin it falls to a value between 0 and 1. */
+        public double reachOf(double value) {
+            return offset
+                    + scale
+                            * switch (curve) {
+                                case GAUSS -> Math.sqrt(Math.log(value) / Math.log(decay));
+                                case EXP -> Math.log(value) / Math.log(decay);
+                                case LINEAR -> (1 - value) / (1 - decay);
+                            };
+        }
     }
 
     /** A {@code distance_feature}: 1 at the origin, and a half at {@code pivot} from it, for a document's nearest value. */
@@ -165,8 +172,10 @@ case GAUSS -> Math.sqrt(Math.log(value) / Math.log(decay)); case EXP -> Math.log
             return pivot / (pivot + Math.abs(value - origin));
         }
 
-/** How far from the origin it falls to a value between 0 and 1. */
-public double reachOf(double value) { return pivot / value - pivot; }
+        /** How far from the origin it falls to a value between 0 and 1. */
+        public double reachOf(double value) {
+            return pivot / value - pivot;
+        }
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that a file brings to an index. Its values suggest them, and the index's rules for new fields have the last word. */
 final class LoadPlan {
@@ -26,8 +27,13 @@ final class LoadPlan {
         suggested
                 .keySet()
                 .removeIf(path -> before.fields().containsKey(path)
-                        || before.rulesAround(path).isClosed());
+                        || before.rulesAround(path).isClosed()
+                        || isPoint(before.fields().get(Mapping.parentOf(path))));
         this.added = shape(suggested, types, before);
+    }
+
+    private static boolean isPoint(@Nullable Field field) {
+        return field != null && field.type() == FieldType.GEO_POINT;
     }
 
     /** Numbers that no template takes stay as suggested. They are declared if the first of them to arrive could match a template. */

@@ -54,8 +54,8 @@ class PlacesDifferentialTest {
             "'query':{'nested':{'path':'stores','score_mode':'max','query':{'function_score':{'exp':{'stores.at':{'origin':$P,'scale':$D}}}}}}",
             "'query':{'distance_feature':{'field':'at','origin':$P,'pivot':$D}}",
             "'query':{'function_score':{'query':{'range':{'id':{'gt':50}}},'functions':[{'exp':{'at':{'origin':$P,'scale':$D}},'weight':3}],'boost_mode':'sum'}},'from':1700,'size':30",
-"'query':{'function_score':{'query':{'exists':{'field':'at'}},'linear':{'at':{'origin':$P,'scale':$D,'offset':'1km'}},'boost_mode':'replace'}}",
-"'size':0,'aggs':{'s':{'nested':{'path':'stores'},'aggs':{'near':{'filter':" + IN_STOCK + "}}}}");
+            "'query':{'function_score':{'query':{'exists':{'field':'at'}},'linear':{'at':{'origin':$P,'scale':$D,'offset':'1km'}},'boost_mode':'replace'}}",
+            "'size':0,'aggs':{'s':{'nested':{'path':'stores'},'aggs':{'near':{'filter':" + IN_STOCK + "}}}}");
 
     private final RandomGenerator random = new Random(SearchDifferentialTest.SEED);
 
