@@ -81,6 +81,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CertsCommand.class,
             TokenCommand.class,
             RunCommand.class,
+            TrainCommand.class,
             AddCommand.class,
             RemoveCommand.class,
             DrainCommand.class,

@@ -125,6 +125,11 @@ public final class Nodes {
         }
     }
 
+    /** Lets every process end in order, which {@link #close} does not. */
+    public void down() throws IOException, InterruptedException {
+        cluster.down();
+    }
+
     /** Ends every process and deletes its data. The logs stay. */
     public synchronized void close() {
         if (closed) {

@@ -52,24 +52,34 @@ final class NodeProcesses {
     long start(ClusterFile.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         Files.deleteIfExists(fullStopFile(node));
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
-        List<String> command = new ArrayList<>(!attach ? List.of(DETACH) : cluster.allowFaults() ? YIELD : List.of());
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(jvm.of(node.role(), cluster));
-        command.add("-D" + NodeMain.ATTACHED + "=" + attach);
-        command.add("-D" + NodeMain.LOG_FILE + "=" + log(node.name()));
-        command.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        List<String> words = new ArrayList<>(jvm.of(
+                node.role(),
+                cluster,
+                Profiles.ofThisBuild().flatMap(all -> all.cacheOf(node.role())).orElse(null),
+                Profiles.areRecordedIn(dir) ? Profiles.recording(dir, node.name()) : null));
+        words.add("-D" + NodeMain.ATTACHED + "=" + attach);
+        words.add("-D" + NodeMain.LOG_FILE + "=" + log(node.name()));
+        words.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
+        ProcessBuilder builder = java(!attach ? List.of(DETACH) : cluster.allowFaults() ? YIELD : List.of(), words)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()));
-        // The system shows only the first page of a command line, and that must reach the configuration's path.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         if (!attach) {
             return builder.redirectInput(new File("/dev/null")).start().pid();
         }
         Process process = builder.start();
         attached.add(process);
         return process.pid();
+    }
+
+    /** This process's Java and class path, run by the wrapper if there is one. */
+    static ProcessBuilder java(List<String> wrapper, List<String> words) {
+        List<String> command = new ArrayList<>(wrapper);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(words);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        // The system shows only the first page of a command line, and that must reach the configuration's path.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder;
     }
 
     /** A pid may have been reused, so it counts only if its process runs this node's configuration. */
