@@ -76,7 +76,7 @@ public final class Training {
             throw Failure.invalid(
                     "training needs " + (LEAST_FREE_BYTES >> 30) + " GiB of free disk in " + profiles.folder());
         }
-        say.accept("Training this build's compiler on a private cluster, which takes about 90 s...");
+        say.accept("Training this build's compiler on a private cluster, which takes about two minutes...");
         Path dir = Files.createTempDirectory(profiles.folder(), "cluster-");
         try (AtExit _ = new AtExit(() -> Folders.delete(dir))) {
             Profiles.recordIn(dir);
