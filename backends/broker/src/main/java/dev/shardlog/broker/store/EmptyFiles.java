@@ -4,7 +4,9 @@ import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmptyFiles {
     static final String SUFFIX = ".empty";
+
+    /** A file system that discards what it frees holds up every sync meanwhile, for about 30 ms with a whole file of the journal. */
+    private static final long STEP_BYTES = 4 << 20;
 
     private final Disk disk;
     private final Deque<String> names = new ArrayDeque<>();
@@ -45,11 +50,38 @@ final class EmptyFiles {
                 disk.rename(name, identity.name());
                 return false;
             }
+            if (file.size() > STEP_BYTES && isCondemned(name, file)) {
+                // Under its own name, a file that a crash has left half freed would count as damaged.
+                disk.syncFolder();
+                for (long size = file.size() - STEP_BYTES; size >= STEP_BYTES; size -= STEP_BYTES) {
+                    file.truncate(size);
+                }
+            }
             file.truncate(0);
             file.sync();
         }
         add(name);
         return true;
+    }
+
+    /** Empties a file that an earlier run had begun to free. */
+    void finishFreeing(String name) throws IOException {
+        try (Disk.File file = disk.openDirect(name)) {
+            if (isCondemned(name, file)) {
+                file.truncate(0);
+                file.sync();
+            }
+        }
+    }
+
+    /** Only {@link #free} gives a file such a name, so one whose header agrees with it is no stranger. */
+    private static boolean isCondemned(String name, Disk.File file) throws IOException {
+        Matcher parts = DataFile.NAME.matcher(name.substring(0, name.length() - SUFFIX.length()));
+        if (!parts.matches() || file.size() <= FileFrames.FIRST_AT) {
+            return false;
+        }
+        long id = HexFormat.fromHexDigitsToLong(parts.group(1));
+        return new Identity(name, id, false).isIn(file);
     }
 
     /** Puts an empty file under a name that is unused, if there is one. */

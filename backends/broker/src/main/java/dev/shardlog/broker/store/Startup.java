@@ -93,9 +93,12 @@ final class Startup {
         Set<String> names = new TreeSet<>(disk.names());
         for (String name : names) {
             if (name.endsWith(EmptyFiles.SUFFIX)) {
-                // A power loss can undo a truncation. The file then gets its own name back, and is freed again.
+                // A crash can interrupt or undo a truncation. A file that may be another gets the former name back.
                 String former = name.substring(0, name.length() - EmptyFiles.SUFFIX.length());
                 Matcher parts = DataFile.NAME.matcher(former);
+                if (!names.contains(former)) {
+                    empties.finishFreeing(name);
+                }
                 if (parts.matches() && !names.contains(former) && !empties.isEmpty(name)) {
                     disk.rename(name, former);
                 } else {
