@@ -32,7 +32,7 @@ A probe appended and synced 16 KiB every 2 ms, beside six processes with a file 
 | In steps of 2 MiB | 8.4, 7.8 |
 | The same, with rests | 5.8, 6.9 |
 
-A file that was never written back has no blocks to free, so syncing had brought this on. Both now go in pieces of 1 MiB, with no rests.
+A file that was never written back has no blocks to free, so syncing had brought this on. Both now go in pieces of 1 MiB, with no rests. Resting after a slow sync halved the probe's median beside six writers at full speed, from 4.5 ms to 2.3, and cost them a quarter of their speed. On a disk that is always busy it would starve merges and downloads.
 
 Truncating would break a reader that still has the file open, or a copy by hard links. So only a file that every holder has let go of, and that has one name, is freed that way. Opening a new segment used to wait for any deletion, and no longer does.
 
