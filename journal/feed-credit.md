@@ -44,6 +44,18 @@ Real processes on three cores: six feeds on 130 writes a second, one run each. T
 In both, one copy was then stopped half of the time. Another flood met a paused copy, a writer killed in mid-switch and a stalled store. Every promise held, and no query failed.
 A till waited 2.1 s once, ten seconds after the killed writer was started again, which was not traced.
 
+## Needless limits
+
+Full runs still paced 2,000 to 15,000 entries now and then. Their cause was not recorded, so writers now log it. Against the model copies there were three:
+
+| Cause | Now |
+|---|---|
+| At a load's start a busy copy has shown no speed, so 200 waiting writes were a flood. Cold copies, or a delay of 250 ms, were enough | Its speed counts from its first write. Until then, for up to 3 s, 30,000 writes to a partition are none. Allowing that whatever the speed let a flood bury slow copies |
+| A copy that is always busy seems no faster than its load, and slower in a halt, so a halt of 2 s was a flood | 3 s of the usual load never are |
+| In a load's first 20 s its average is too low. A limit then capped the backlog below what a slow copy has on its way, and nothing is learnt under a limit, so it never ended | The average is corrected for its age there too |
+
+Tolerating 4.5 s of work on a heavy load was tried, to pass the old test of a burst. A flood on a third of the speed then kept 0.8 s behind in place of 0.1 s, so it is not kept.
+
 ## Measured
 
 `feed-flood.json` cut down to four feeds for 25 s, on three cores that also ran the generator, so that all times are those of a starved machine. A row is one run, and the second also has other changes of the same day.
@@ -80,6 +92,7 @@ These were tried in `FeedPacingTest`, whose copies differ in speed by about two,
 
 A second reader, a model, compared them after the old limits had been put back.
 
+- The stall that starved copies must recover from is 3 s, since 2 s no longer causes a limit. That one is harder.
 - A busy partition's unpaced burst of three times is tested for 1 s, not 2.
 - Small changes' reserve is five or six times as large, and the case of an unrelated delay has a base load of 2%, not 0.5.
 - The checks of the surge queue went with it: its longest wait of 400 ms, and its order of refusals.

@@ -10,4 +10,11 @@ Forty minutes of a busy partition are tens of millions of writes, for a few mill
 | Compare with the log's tails | Would also cover gaps shorter than a snapshot's period of 5 minutes. But if all copies were paused, each would close for a peer that is no better. A snapshot proves that someone is ahead |
 | Try once for each new snapshot | Built first. With no lender and no bucket, the copy gave way every few seconds and never caught up (`oldFilesSurviveALenderThatFails`). It now tries once until it takes searches again |
 
-**Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, and `scenarios/cold-indexer.json`.
+## During a reload
+
+The first run of `cold-indexer.json` on real processes failed for another reason. A copy that was catching up slowed no feed, so a reload took all of the other copy's speed, and the two are equally fast: it never gained.
+When the other was then paused, no copy counted and the limit ended. The reload ran at the log's speed, and the last copy fell behind for good.
+
+Such a copy still begins no limit. But under one, feeds get half of its speed, and no less than 1.5 times the usual load. If it is the last copy, a limit stays, or begins once it has lost another 30,000 writes.
+
+**Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, `FeedCreditTest.aCopyCatchesUpDuringAFlood`, and `scenarios/cold-indexer.json`.

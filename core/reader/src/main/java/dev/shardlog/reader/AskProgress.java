@@ -13,11 +13,17 @@ public record AskProgress(List<Integer> shards) implements Request<AskProgress.R
      * @param busy whether the copy has writes in hand to apply, and is not waiting for the log or the metadata
      * @param hasTextBacklog whether enough text waits to be indexed that a slower feed would make searches fresher
      * @param isShortOfRoom whether that text nearly fills its buffer. A full one would stop the applying, and so prices too
+     * @param recovering whether it is catching up after a fault
      */
     public record Progress(
-            int shard, long applied, long searchable, boolean busy, boolean hasTextBacklog, boolean isShortOfRoom) {}
+            int shard,
+            long applied,
+            long searchable,
+            boolean busy,
+            boolean hasTextBacklog,
+            boolean isShortOfRoom,
+            boolean recovering) {}
 
-    /** It leaves out the copies that are catching up after a fault. */
     @Compact
     public record Report(List<Progress> shards) {}
 }

@@ -380,10 +380,10 @@ final class HostedPartition {
                 : replica.applied()[partition.shards().indexOf(shard)];
     }
 
-    /** Empty if it lacks the shard, or is catching up after a fault, for which no feed is slowed. */
+    /** Empty if it lacks the shard. */
     Optional<AskProgress.Progress> progress(int shard) {
         int slot = Collections.binarySearch(partition.shards(), shard);
-        return replica == null || slot < 0 || replica.lag().isRecovering()
+        return replica == null || slot < 0
                 ? Optional.empty()
                 : Optional.of(new AskProgress.Progress(
                         shard,
@@ -391,7 +391,8 @@ final class HostedPartition {
                         replica.searchable()[slot],
                         replica.isBusy(),
                         replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4),
-                        replica.isShortOfRoom()));
+                        replica.isShortOfRoom(),
+                        replica.lag().isRecovering()));
     }
 
     boolean isServing() {

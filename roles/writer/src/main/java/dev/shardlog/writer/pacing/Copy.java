@@ -18,6 +18,10 @@ final class Copy {
     final Stage indexing = new Stage(Stage.INDEXING);
     boolean hasTextBacklog;
     boolean isShortOfRoom;
+    boolean recovering;
+
+    /** Since it began to recover. */
+    private long leastBacklog;
 
     private Map<Integer, Progress> last = Map.of();
     private boolean wasBusy;
@@ -56,11 +60,18 @@ final class Copy {
         double stepS = (double) Math.max(1, stepNs) / 1e9;
         applying.update(applied, unapplied, (busy ? 0.5 : 0) + (wasBusy ? 0.5 : 0), busy, stepS);
         indexing.update(indexed, unindexed, 1, hasTextBacklog, stepS);
+        leastBacklog = recovering ? Math.min(leastBacklog, unapplied) : unapplied;
+        recovering = shards.getFirst().recovering();
         fedNs = rested || busy || applied > 0 || unapplied == 0 ? nowNs : fedNs;
         movedNs = rested || applied + indexed > 0 ? nowNs : movedNs;
         heardNs = nowNs;
         wasBusy = busy;
         last = now;
+    }
+
+    /** How many more writes wait for it than at the best moment of its recovery. */
+    long lostGround() {
+        return applying.backlog() - leastBacklog;
     }
 
     boolean hasNoBacklog() {

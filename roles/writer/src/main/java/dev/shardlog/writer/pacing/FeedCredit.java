@@ -28,6 +28,12 @@ public final class FeedCredit {
     /** A burst may leave so many seconds of the usual load, and a flood keep so many. */
     private static final double TOLERATED_USUAL_S = 20;
 
+    /** Busy copies seem no faster than their load, and slower in a halt. So many seconds of the usual load are never a flood. */
+    private static final double HALT_S = 3;
+
+    /** For as long after a load's start, neither are so many writes to a partition, while its copies have shown no speed at all. */
+    private static final double FIRST_WRITES = 30_000;
+
     private static final double AIM_USUAL_S = 1.25;
 
     /** A sudden flood on a light load gets far less: a second of that load for each so many writes a second that it has. */
@@ -177,7 +183,15 @@ public final class FeedCredit {
     /** Call it a few times a second, or copies that have fallen silent are never left out. */
     void update(long nowNs) {
         refill(nowNs);
-        sound = copies.values().stream().filter(copy -> copy.isSound(nowNs)).toList();
+        List<Copy> heard =
+                copies.values().stream().filter(copy -> copy.isSound(nowNs)).toList();
+        sound = heard.stream().filter(copy -> !copy.recovering).toList();
+        if (sound.isEmpty()) {
+            // A flood would keep the last copies from ever serving again.
+            sound = heard.stream()
+                    .filter(copy -> limited || (double) copy.lostGround() > share * FIRST_WRITES)
+                    .toList();
+        }
         if (sound.isEmpty()) {
             limited = false;
             toleratedSuddenly = Double.POSITIVE_INFINITY;
@@ -189,6 +203,8 @@ public final class FeedCredit {
         List<Copy> appliers = serving(copy -> copy.applying);
         List<Copy> indexers = serving(copy -> copy.indexing);
         double usual = usual();
+        // A young average has yet to reach the load.
+        double load = usual / (1 - StrictMath.exp(-steadyS / USUAL_MEMORY_S));
         double backlog = -slower(appliers, copy -> -copy.applying.backlog());
         toleratedSuddenly = Math.max(
                 share * LEAST_TOLERATED, Math.min(TOLERATED_USUAL_S, usual / share / USUAL_PER_TOLERATED_S) * usual);
@@ -198,22 +214,24 @@ public final class FeedCredit {
         // One full buffer stops only that copy, which its applying then shows.
         boolean full = slower(indexers, copy -> copy.isShortOfRoom ? 1 : 0) == 1;
         speed = Math.max(LEAST_PER_S, slower(appliers, copy -> copy.applying.bestSpeed()));
+        double harmless =
+                isSteady() ? HALT_S * load : steadyS < HALT_S && speed == LEAST_PER_S ? share * FIRST_WRITES : 0;
+        boolean swamped = backlog > harmless && slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0;
         String flood = "";
         if (full) {
             flood = "its copies had no room for more text";
         } else if (textFloods) {
             flood = (long) -slower(indexers, copy -> -copy.indexing.backlog()) + " writes waited to become searchable";
-        } else if (backlog > tolerated || slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0) {
+        } else if (backlog > tolerated || swamped) {
             flood = (long) backlog + " writes waited for copies that applied " + (long) speed + " a second";
         }
         judge(flood, nowNs);
         followsIndexing = limited && (followsIndexing || textFloods || full);
-        // A young average has yet to reach the load.
-        double assuredPerS = ASSURED_TIMES * usual / (1 - StrictMath.exp(-steadyS / USUAL_MEMORY_S));
+        double assuredPerS = ASSURED_TIMES * load;
         rate = Math.min(
-                slower(appliers, copy -> copy.applying.rate(AIM_USUAL_S * usual)),
+                slower(appliers, copy -> copy.applying.rate(AIM_USUAL_S * load)),
                 Math.max(assuredPerS, slower(appliers, copy -> copy.applying.rate(FRESH_S * copy.applying.speed()))));
-        hasFreshCopy = !full && appliers.stream().anyMatch(copy -> copy.applying.isWithinAim(AIM_USUAL_S * usual));
+        hasFreshCopy = !full && appliers.stream().anyMatch(copy -> copy.applying.isWithinAim(AIM_USUAL_S * load));
         if (followsIndexing) {
             rate = Math.min(
                     rate,
@@ -221,8 +239,18 @@ public final class FeedCredit {
                             indexers,
                             copy -> copy.hasTextBacklog ? copy.indexing.rate(Double.MAX_VALUE) : Double.MAX_VALUE));
         }
+        rate = Math.min(rate, Math.max(isSteady() ? assuredPerS : 0, rateToRecover(heard)));
         rate = full ? 0 : Math.max(LEAST_PER_S, rate);
         learn(!limited, nowNs);
+    }
+
+    /** A copy that is catching up begins no limit. But it is no faster than the rest, so a flood must leave it some of its speed. */
+    private double rateToRecover(List<Copy> heard) {
+        return heard.stream()
+                .filter(copy -> copy.recovering && copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed)
+                .mapToDouble(copy -> copy.applying.usualSpeed() / 2)
+                .min()
+                .orElse(Double.MAX_VALUE);
     }
 
     /** @param flood what calls for a limit, or empty */
@@ -230,6 +258,7 @@ public final class FeedCredit {
         boolean floods = !flood.isEmpty();
         if (floods && !limited) {
             cause = flood;
+            copies.values().forEach(copy -> copy.applying.beginLimit());
             credit = 0;
             reserve = RESERVE_S * speed;
             fullNs = nowNs;

@@ -45,7 +45,8 @@ final class Stage {
         double elapsedS;
 
         void add(long done, double busyShare, double stepS, double memoryS) {
-            double kept = StrictMath.exp(-stepS / memoryS);
+            // The wait for the very first write says nothing of the speed.
+            double kept = writes == 0 ? 0 : StrictMath.exp(-stepS / memoryS);
             writes = writes * kept + (double) done;
             busyS = busyS * kept + busyShare * stepS;
             elapsedS = elapsedS * kept + stepS;
@@ -93,6 +94,12 @@ final class Stage {
         } else if (speed() < NEAR_TIMES * usualSpeed()) {
             aimS = Math.max(kind.aimS(), aimS - AIM_SHRINKS * stepS);
         }
+    }
+
+    /** Until feeds are limited, a backlog has no reason to fall. */
+    void beginLimit() {
+        aimS = kind.aimS();
+        stuckAtS = Double.POSITIVE_INFINITY;
     }
 
     double speed() {

@@ -28,6 +28,7 @@ class FeedCreditTest {
         boolean answers = true;
         boolean getsLog = true;
         boolean hasText = true;
+        boolean recovering;
         long roomForText = Long.MAX_VALUE / 2;
         long applied;
         long searchable;
@@ -101,6 +102,7 @@ class FeedCreditTest {
         replica.applied = Math.min(arrived, replica.applied + (busy ? mostInStep : 0));
         replica.applied = Math.min(replica.applied, replica.searchable + replica.roomForText);
         replica.worstBacklog = Math.max(replica.worstBacklog, tail - replica.applied);
+        replica.recovering &= tail - replica.searchable > SPEED * 3 / 2;
         long text = replica.applied - replica.searchable;
         if (replica.answers && reports) {
             boolean shortOfRoom = text > replica.roomForText / 4 * 3;
@@ -113,7 +115,8 @@ class FeedCreditTest {
                             replica.searchable,
                             seenBusy,
                             replica.hasText && text > 2000,
-                            shortOfRoom)),
+                            shortOfRoom,
+                            replica.recovering)),
                     Map.of(0, tail),
                     nowNs());
         }
@@ -154,6 +157,27 @@ class FeedCreditTest {
         feed(usual, 20);
         feed(inStall, seconds);
         feed(after, 1);
+        assertThat(turnedAway).isZero();
+    }
+
+    @Test
+    void busyCopiesThatHaltForTwoSecondsCauseNoLimit() {
+        alwaysBusy = true;
+        delayMs = 250;
+        feed(SPEED / 2, 30);
+        setSpeed(0);
+        feed(SPEED / 2, 2);
+        setSpeed(SPEED);
+        feed(SPEED / 2, 10);
+        assertThat(turnedAway).isZero();
+    }
+
+    @Test
+    void coldCopiesThatApplyNothingAtFirstCauseNoLimit() {
+        setSpeed(0);
+        feed(SPEED / 2, 2);
+        setSpeed(SPEED);
+        feed(SPEED / 2, 10);
         assertThat(turnedAway).isZero();
     }
 
@@ -320,7 +344,7 @@ class FeedCreditTest {
         alwaysBusy = true;
         feed(SPEED / 2, 10);
         setSpeed(0);
-        feed(SPEED / 2, 2);
+        feed(SPEED / 2, 3);
         assertThat(credit.isLimited()).isTrue();
         setSpeed(SPEED);
         feed(SPEED / 2, theirDelayMs < 1000 ? 3 : 30);
@@ -335,6 +359,47 @@ class FeedCreditTest {
         first.answers = false;
         feed(SPEED, 5);
         assertThat(feed(SPEED, 10)).isBetween(SPEED / 5L, SPEED / 3L);
+    }
+
+    /** The second copy is away for 10 s. */
+    private void returnBehind(int perSecond) {
+        second.answers = false;
+        second.getsLog = false;
+        feed(perSecond, 10);
+        second.answers = true;
+        second.getsLog = true;
+        second.recovering = true;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyCatchesUpDuringAFlood(boolean otherIsUp) {
+        feed(LIGHT, 20);
+        feed(3 * SPEED, 10);
+        returnBehind(3 * SPEED);
+        first.answers = otherIsUp;
+        assertThat(feed(3 * SPEED, 25)).isGreaterThan(SPEED * 45L / 100);
+        assertThat(second.recovering).isFalse();
+    }
+
+    @Test
+    void aFloodThatBeginsWhileTheLastCopyCatchesUpIsLimited() {
+        feed(SPEED / 2, 20);
+        returnBehind(SPEED / 2);
+        first.answers = false;
+        feed(3 * SPEED, 60);
+        assertThat(second.recovering).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatCatchesUpSlowsNoUsualLoad(boolean otherIsUp) {
+        feed(SPEED * 7 / 10, 20);
+        returnBehind(SPEED * 7 / 10);
+        first.answers = otherIsUp;
+        feed(SPEED * 7 / 10, 30);
+        assertThat(turnedAway).isZero();
+        assertThat(second.recovering).isFalse();
     }
 
     @Test
