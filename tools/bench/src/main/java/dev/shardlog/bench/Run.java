@@ -32,6 +32,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -157,7 +158,9 @@ public final class Run {
         Generator generator = new Generator(stage, traffic);
         boolean live = prepare(generator);
 
-        stage.clock().startAt(meeting.agreeOnStartMs());
+        long startMs = meeting.agreeOnStartMs();
+        stage.clock().startAt(startMs);
+        stage.say().accept("time 0 is " + Instant.ofEpochMilli(startMs));
         stage.clock().sleepUntil(0);
         stage.workers().surviveOutages(this::neverHealed);
         gauges.sampleClients();
@@ -400,7 +403,7 @@ public final class Run {
                 new BySecond(stage, queries, switches, gauges, generator.lateness()).all());
     }
 
-    /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */
+    /** Says how the writes and queries are doing, every ten seconds, and names a broken promise as soon as it is seen. */
     private void narrate() throws InterruptedException {
         Set<Promise> told = EnumSet.noneOf(Promise.class);
         for (int endS = 10; endS < stage.scenario().durationS(); endS += 10) {
@@ -416,6 +419,16 @@ public final class Run {
                                             recent.count(),
                                             recent.p50(),
                                             recent.p99()));
+            Spread asked = Spread.of(queries.waits(), endS - 2, endS - 1);
+            if (asked.count() > 0) {
+                stage.say()
+                        .accept(String.format(
+                                Locale.ROOT,
+                                "%,d queries/s, p50 %.1f ms, p99 %.1f ms",
+                                asked.count(),
+                                asked.p50(),
+                                asked.p99()));
+            }
             stage.verdict().outcomes().stream()
                     .filter(outcome -> !outcome.examples().isEmpty() && told.add(outcome.promise()))
                     .forEach(outcome ->

@@ -23,6 +23,7 @@ public record BySecond(Stage stage, Queries queries, Switches switches, Gauges g
         queries.waitsByKind()
                 .forEach((kind, waits) -> all.put("query_p99_ms." + kind, quantiles(0.99, List.of(waits))));
         all.put("query_refusal_p99_ms", quantiles(0.99, List.of(queries.failures())));
+        all.put("query_failed_per_s", counts(queries.failures()));
         all.put("query_goodput_per_s", counts(queries.good()));
         all.put("visible_p99_ms", quantiles(0.99, queries.visible(Set.of())));
         all.put("change_visible_p99_ms", quantiles(0.99, queries.changeVisible(Set.of())));
