@@ -1,7 +1,9 @@
 package dev.shardlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,21 +35,36 @@ public record Rows(
     /** The changes to one map. */
     public record Table<K extends Comparable<K>, V>(Map<K, V> written, List<K> removed) {
         @SuppressWarnings("ReferenceEquality") // States share what has not changed.
-        static <K extends Comparable<K>, V> @Nullable Table<K, V> between(Map<K, V> before, Map<K, V> after) {
+        static <K extends Comparable<K>, V> @Nullable Table<K, V> between(
+                NavigableMap<K, V> before, NavigableMap<K, V> after) {
             if (before == after) {
                 return null;
             }
             Map<K, V> written = new TreeMap<>();
-            after.forEach((key, value) -> {
-                if (!value.equals(before.get(key))) {
-                    written.put(key, value);
+            List<K> removed = new ArrayList<>();
+            Iterator<Map.Entry<K, V>> olds = before.entrySet().iterator();
+            Map.Entry<K, V> old = olds.hasNext() ? olds.next() : null;
+            for (Map.Entry<K, V> row : after.entrySet()) {
+                K key = row.getKey();
+                V was = null;
+                while (was == null
+                        && old != null
+                        && (old.getKey() == key || old.getKey().compareTo(key) <= 0)) {
+                    if (old.getKey().equals(key)) {
+                        was = old.getValue();
+                    } else {
+                        removed.add(old.getKey());
+                    }
+                    old = olds.hasNext() ? olds.next() : null;
                 }
-            });
-            return new Table<>(
-                    written,
-                    before.keySet().stream()
-                            .filter(key -> !after.containsKey(key))
-                            .toList());
+                if (!Objects.equals(row.getValue(), was)) {
+                    written.put(key, row.getValue());
+                }
+            }
+            for (; old != null; old = olds.hasNext() ? olds.next() : null) {
+                removed.add(old.getKey());
+            }
+            return new Table<>(written, removed);
         }
 
         NavigableMap<K, V> applyTo(NavigableMap<K, V> before, String name, Checksum checksum) {

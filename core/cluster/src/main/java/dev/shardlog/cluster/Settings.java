@@ -62,8 +62,9 @@ public record Settings(
     }
 
     public List<String> expected(Role role) {
-        return expected.keySet().stream()
-                .filter(name -> expected.get(name) == role)
+        return expected.entrySet().stream()
+                .filter(node -> node.getValue() == role)
+                .map(Map.Entry::getKey)
                 .toList();
     }
 }

@@ -9,7 +9,6 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.Testimony;
-import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.feed.MetadataProtocol.Stamp;
 import dev.shardlog.cluster.feed.Transfers;
@@ -29,6 +28,7 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.exception.CannotReplicateException;
 import io.microraft.exception.IndeterminateStateException;
 import io.microraft.exception.NotLeaderException;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -50,8 +50,8 @@ final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
     private static final int MAX_UNCOMMITTED = 4096;
 
-    /** With the largest patches, one append stays below the largest message. */
-    private static final int MAX_APPEND_ENTRIES = Network.MAX_MESSAGE_BYTES / MetadataProtocol.MAX_PATCH_BYTES - 2;
+    /** A follower gets one append at a time, so this bounds the commands of a round trip. {@link RaftCodec} bounds their bytes. */
+    private static final int MAX_APPEND_ENTRIES = 512;
 
     private final Loop loop;
     private final Address self;
@@ -65,7 +65,7 @@ final class Consensus {
     private final Successors successors;
     private final Forwarder forwarder;
     private final Machine machine;
-    private final RaftNode node;
+    private final RaftNodeImpl node;
     private final long versionAtGate;
     private final Restarts restarts;
     private final boolean isOnCopy;
@@ -112,7 +112,7 @@ final class Consensus {
         this.transport =
                 new RaftTransport(loop, network, runs, seats, codec, transfers, successors, trips, tuning.release());
         this.machine = new Machine(loop, feed, store.tip().index(), differs);
-        RaftNode built = RaftNode.newBuilder()
+        RaftNodeImpl built = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
                 .setRestoredState(codec.restore(self, store.image()))
                 .setConfig(config(tuning))
@@ -138,7 +138,7 @@ final class Consensus {
         loop.execute(this::watchDisk);
         loop.when(
                 built.start(),
-                started -> transport.deliverTo(message -> scheduler.now(() -> built.handle(message))),
+                started -> transport.deliverTo(message -> scheduler.now(() -> built.handle(message)), built.state()),
                 loop::fail);
     }
 
@@ -275,6 +275,10 @@ final class Consensus {
     }
 
     private CompletableFuture<Optional<Refusal>> append(Command command, @Nullable Stamp stamp) {
+        if (!node.canReplicateNewOperation(Decision.NOTHING)) {
+            // Deciding is the dear part, and senders repeat what is refused.
+            return failedFuture(busy());
+        }
         // A run's number is random, and a run leads each term only once.
         long era = run + aheadTerm;
         Decider.Ruling ruling = decider.decide(ahead, era, command, stamp);
@@ -309,6 +313,10 @@ final class Consensus {
         return confirmed;
     }
 
+    private Failure busy() {
+        return Failure.retryable(self + " has too much uncommitted");
+    }
+
     private static Failure membersChange() {
         return Failure.retryable("the members are changing");
     }
@@ -331,7 +339,7 @@ final class Consensus {
         return ordered.handle((value, error) -> switch (error) {
             case null -> Done.DONE;
             case NotLeaderException notLeader -> throw Failure.retryable(self + " is not the leader");
-            case CannotReplicateException busy -> throw Failure.retryable(self + " has too much uncommitted");
+            case CannotReplicateException full -> throw busy();
             case IndeterminateStateException deposed -> throw Failure.unknown(self + " was deposed meanwhile");
             default -> throw new CompletionException(error);
         });

@@ -57,6 +57,7 @@ public final class MetadataMember {
             ScopedLoop loop,
             MemberStore store,
             Consensus consensus,
+            CommandQueue commands,
             Disputes disputes,
             Heartbeats heartbeats,
             FailureDetector detector,
@@ -274,6 +275,7 @@ public final class MetadataMember {
                     scope,
                     store,
                     consensus,
+                    new CommandQueue(loop, consensus),
                     new Disputes(scope, consensus, feed),
                     heartbeats,
                     detector,
@@ -380,7 +382,7 @@ public final class MetadataMember {
 
         serveAsLeader(
                 CommitCommand.class,
-                (parts, request) -> parts.consensus()
+                (parts, request) -> parts.commands()
                         .commit(request.command(), request.stamp())
                         .thenApply(refusal -> new Outcome(answerSince(request.since()), refusal.orElse(null))));
         SharedRead<Done> own = new SharedRead<>(loop, () -> leader().consensus().read());

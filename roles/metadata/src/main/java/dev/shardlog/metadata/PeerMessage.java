@@ -37,8 +37,10 @@ sealed interface PeerMessage {
     @WireName("Appended")
     record Appended(int term, long lastIndex, long round, long flow) implements Reply {}
 
+    /** The last two describe the follower's log, for {@link Backtracking}. */
     @WireName("NotAppended")
-    record NotAppended(int term, long expectedIndex, long round, long flow) implements Reply {}
+    record NotAppended(int term, long expectedIndex, long round, long flow, long lastIndex, long committed)
+            implements Reply {}
 
     /** Comes first without a piece, and with one once the follower has asked. The follower fetches the rest. */
     @WireName("OfferSnapshot")

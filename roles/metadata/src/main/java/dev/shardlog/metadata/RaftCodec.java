@@ -33,6 +33,7 @@ import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** Translates between MicroRaft's model and the records that are sent and stored. */
 final class RaftCodec {
     static final String GROUP = "metadata";
+
+    private static final int FULL_APPEND_BYTES = 8 << 20;
 
     /** A member. Its hash is the same in every run, so the library's hash maps are too. */
     record Peer(Address address) implements RaftEndpoint {
@@ -100,10 +103,7 @@ final class RaftCodec {
                 new AppendEntries(
                         term,
                         new Tip(append.getPreviousLogTerm(), append.getPreviousLogIndex()),
-                        append.getLogEntries().stream()
-                                .map(RaftCodec::entry)
-                                .map(Wire::encode)
-                                .toList(),
+                        firstOf(append.getLogEntries()),
                         append.getCommitIndex(),
                         append.getQuerySequenceNumber(),
                         append.getFlowControlSequenceNumber());
@@ -115,7 +115,9 @@ final class RaftCodec {
                         term,
                         no.getExpectedNextIndex(),
                         no.getQuerySequenceNumber(),
-                        no.getFlowControlSequenceNumber());
+                        no.getFlowControlSequenceNumber(),
+                        0,
+                        0);
             case InstallSnapshotRequest offer ->
                 new OfferSnapshot(
                         term,
@@ -137,6 +139,16 @@ final class RaftCodec {
                 new PeerMessage.Stand(term, new Tip(stand.getLastLogTerm(), stand.getLastLogIndex()));
             default -> throw new IllegalArgumentException("an unknown kind of message: " + message);
         };
+    }
+
+    /** The follower says how many it got, and the library goes on from there. */
+    private static List<byte[]> firstOf(List<LogEntry> entries) {
+        List<byte[]> encoded = new ArrayList<>();
+        for (long bytes = 0; bytes < FULL_APPEND_BYTES && encoded.size() < entries.size(); ) {
+            encoded.add(Wire.encode(entry(entries.get(encoded.size()))));
+            bytes += encoded.getLast().length;
+        }
+        return encoded;
     }
 
     /** {@code offered} is what the pieces of an {@link OfferSnapshot} came to, and otherwise null. */

@@ -1,10 +1,12 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.cluster.feed.Transfers.Piece;
+import dev.shardlog.metadata.PeerMessage.NotAppended;
 import dev.shardlog.metadata.PeerMessage.OfferSnapshot;
 import dev.shardlog.metadata.PeerMessage.Reply;
 import dev.shardlog.runtime.Address;
@@ -16,6 +18,7 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
@@ -61,6 +64,7 @@ final class RaftTransport implements Transport {
     private final Set<Address> receivingSnapshot = new HashSet<>();
     private final List<PeerMessage> replies = new ArrayList<>();
     private Consumer<RaftMessage> node = message -> {};
+    private @Nullable RaftState state;
     private long quietUntilNs;
     private boolean fetchingSnapshot;
 
@@ -90,7 +94,8 @@ final class RaftTransport implements Transport {
     }
 
     /** Starts to take messages. The node must have handled each by the time it returns. */
-    void deliverTo(Consumer<RaftMessage> started) {
+    void deliverTo(Consumer<RaftMessage> started, RaftState itsState) {
+        state = itsState;
         node = started;
         network.serve(RaftCall.class, call -> {
             requireAddressee(self, call.to());
@@ -156,7 +161,9 @@ final class RaftTransport implements Transport {
             if (encoded instanceof PeerMessage.Vote vote && vote.granted()) {
                 quietUntilNs = loop.nowNs() + loop.timings().candidacy().toNanos() + 2 * trips.excessNs();
             }
-            if (encoded instanceof Reply) {
+            if (encoded instanceof NotAppended refusal) {
+                replies.add(Backtracking.explain(requireNonNull(state), refusal));
+            } else if (encoded instanceof Reply) {
                 replies.add(encoded);
             } else if (!(encoded instanceof PeerMessage.AskPreVote) || loop.nowNs() - quietUntilNs >= 0) {
                 call(to, encoded);
@@ -200,8 +207,11 @@ final class RaftTransport implements Transport {
                     if (answer.reply() instanceof PeerMessage.Appended) {
                         successors.answered(to, answer.flushNs());
                     }
-                    if (answer.reply() != null) {
-                        node.accept(codec.decode(to, answer.reply(), null));
+                    PeerMessage reply = answer.reply() instanceof NotAppended refusal && state != null
+                            ? Backtracking.skip(state, to, refusal)
+                            : answer.reply();
+                    if (reply != null) {
+                        node.accept(codec.decode(to, reply, null));
                     }
                 },
                 lost -> {});

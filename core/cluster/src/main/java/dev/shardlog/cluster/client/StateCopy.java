@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A node's copy of the {@link ClusterState}, which only moves forward along one history, and those who wait for it to move. */
 final class StateCopy {
-    private static final int RELAYED_PATCHES = 256;
+    /** As many as a member keeps, and so may send at once. With fewer, a burst sends the relay's nodes to the members. */
+    private static final int RELAYED_PATCHES = 1024;
 
     private final Loop loop;
     private final Release release;

@@ -9,19 +9,42 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.runtime.Condition;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
  * Whether a writer could take a shard over now. A takeover needs the open segment's servers, which only the present owner can
  * do without. So a shard that has a working owner is moved only with a good outlook.
- *
- * @param conditions what each node has last said
- * @param readsBucket {@link BucketTries#hasJustPassed}
  */
-public record TakeoverOutlook(
-        ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
+public final class TakeoverOutlook {
+    private final ClusterState state;
+    private final Function<String, Condition> conditions;
+    private final Predicate<Member> readsBucket;
+
+    /** By backend. It is asked for each pair of a shard and a writer. */
+    private final Map<String, List<Member>> services = new HashMap<>();
+
+    /**
+     * @param conditions what each node has last said
+     * @param readsBucket {@link BucketTries#hasJustPassed}
+     */
+    public TakeoverOutlook(ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
+        this.state = state;
+        this.conditions = conditions;
+        this.readsBucket = readsBucket;
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    public Function<String, Condition> conditions() {
+        return conditions;
+    }
+
     public boolean isGood(Shard shard, String heir) {
         List<String> missed = conditions.apply(heir).reach().missed();
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
@@ -60,10 +83,16 @@ public record TakeoverOutlook(
                             .count()
                     < backend.quorum();
         }
-        return BundledStore.obstacle(state, backend.name()).isEmpty()
-                && state.members(Role.OBJECT_LOG).stream()
-                        .filter(service -> service.up() && service.backend().equals(backend.name()))
-                        .anyMatch(service -> !missed.contains(service.name()) && hasBucket(service));
+        return services.computeIfAbsent(backend.name(), this::usableServices).stream()
+                .anyMatch(service -> !missed.contains(service.name()) && hasBucket(service));
+    }
+
+    private List<Member> usableServices(String backend) {
+        return BundledStore.obstacle(state, backend).isPresent()
+                ? List.of()
+                : state.members(Role.OBJECT_LOG).stream()
+                        .filter(service -> service.up() && service.backend().equals(backend))
+                        .toList();
     }
 
     private boolean isSilentOrFormer(Holder holder, List<String> missed) {
