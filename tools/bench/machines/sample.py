@@ -45,6 +45,8 @@ def process_name(pid):
 def thread_kind(process, name):
     if process == "other":
         return re.sub(r"[/\d].*", "", name)
+    if name == f"{process}-main"[:15]:
+        return "main"
     name = re.sub(r"[-#]?\d+|\W+$|^\W+", "", re.sub("@.*", "", name).replace(process[:15], "").lower())
     if re.match("c compiler", name):
         return "compilers"
@@ -107,7 +109,9 @@ def cluster():
     headers = {"Authorization": "Bearer " + os.environ["SHARDLOG_TOKEN"]}
 
     def get(path):
-        with urllib.request.urlopen(urllib.request.Request(urls[0] + path, None, headers), None, 3, context=trust) as got:
+        with urllib.request.urlopen(
+            urllib.request.Request(urls[0] + path, None, headers), None, 3, context=trust
+        ) as got:
             return json.load(got)
 
     ended = set()
@@ -123,7 +127,9 @@ def cluster():
                     for old, new in zip(shard["segments"], shard["segments"][1:]):
                         if (shard["shard"], old["id"]) not in ended:
                             ended.add((shard["shard"], old["id"]))
-                            sample["ends"].append({"shard": shard["shard"], "writer": shard.get("writer"), **old, "to": new["backend"]})
+                            sample["ends"].append(
+                                {"shard": shard["shard"], "writer": shard.get("writer"), **old, "to": new["backend"]}
+                            )
             yield sample
         except (OSError, ValueError, http.client.HTTPException) as failure:
             urls.rotate()
