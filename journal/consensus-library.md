@@ -49,7 +49,7 @@ at `94a9213`, and 5,000 at `a81a443`.
 |---|---|
 | Heartbeat timeouts are whole seconds, and a resend takes one | Its clock and scheduler run ten times as fast, with more jitter |
 | Its tasks log an unexpected exception and go on | We call a task's body through a method handle, and stop the node. An upgrade that renames it fails at start |
-| It steps back one entry for each round trip, and never lowers a follower's match index | The gate hands over the whole log, so neither matters after a restart |
+| It steps back one entry for each round trip, and never lowers a follower's match index | The gate hands over the whole log, so neither matters after a restart. After an election the first [did](bugs/hang-1450.md) |
 | It resends a snapshot on the same short timer as an append | The transport allows one in flight to each member |
 | From its source, a snapshot on demand can move the head of its log backward | We use only its snapshots by count, make them free, and rewrite the file on our own schedule |
 | Granting a vote does not hold off the voter's own candidacy | The transport drops its pre-votes for 300 ms |

@@ -112,7 +112,7 @@ class Run:
         """For each node, how long after `start` it first was done."""
         times = {}
         for at, status in self.statuses:
-            for node in status["nodes"] if at >= start else ():
+            for node in status["nodes"] if start <= at <= self.end else ():
                 if (
                     (is_done := done(node)) is not None
                     and times.setdefault(node["name"], math.inf) == math.inf

@@ -21,14 +21,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members that are 20 ms apart, and more commands than one round trip carries. */
-final class BacklogTest {
+final class LongLogsTest {
     private static final int BURST = 900;
 
     private final Rig rig = Rig.running(1, 3, MetadataTuning.DEFAULT);
     private final MetadataClient client = rig.client();
     private final SimNode sender = rig.world.start("sender");
 
-    BacklogTest() {
+    LongLogsTest() {
         rig.world
                 .wires()
                 .setExtraDelay(message ->
