@@ -69,7 +69,8 @@ The generators ran 110 ms late at p99 over the whole run, against the 50 allowed
 ### Searches are refused beside idle cores
 
 Four searches in five were refused, nearly all with "the indexers have no time", while no search worker was over 27% busy. Gateways on quiet machines refused as many as the others, 69 to 82%.
-Stopping the most starved machines did not help, so slow copies are not the whole cause.
+A search needs every partition, so the weakest sets the rate. One had lost 9 of its 30 cores, and [its soundest copy lagged out of service](bugs/hang-1440.md). The other twelve each had 8 to 15 cores idle.
+Nothing moves a partition's copies off starved machines. Stopping those did not help, but it left that partition three copies, so it proves little.
 
 Serving them all would not fit either. Workers spent 1.1 to 1.2 ms in each partition for each search that was answered, work on refused ones included. That would be 215 cores, and with the other threads, the tunnels and what was stolen, 430 of 390.
 
@@ -88,7 +89,7 @@ Without them the writer looks well, so it gets them back after a probation of 3 
 
 ### What else only this size showed
 
-- **A metadata member's thread was 30 to 52% busy,** against an aim of 30. Its profile is mostly sockets and messages, and deciding commands takes a twentieth. It is not fixed.
+- **A metadata member's thread was 30 to 52% busy,** against an aim of 30. Its profile is mostly sockets and messages, and deciding commands takes a twentieth. Witnesses' notes have since got a thread of their own, which has not run at this size.
 - **Two stores held three times the others' bytes, and filled up.** The description listed them zone by zone, so the first two of a zone were guests for the zone before. `init` now lets the zones take turns.
 - Shards changed their backend 1,448 times with no order. Nearly every verdict was that the store is slow.
 - Indexers sent each other 1.1 GB/s of segments and 0.4 of log, and a copy changed its leader five times a second in all.
