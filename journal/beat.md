@@ -93,7 +93,36 @@ A model ran these once each on real processes, under a load of appends, and comp
 
 Of 16 older cases of damaged and limping disks, 14 passed. Two never reached their fault, since they no longer find their writes' bytes in the objects. The epoch's start in a rebuild and the paced prefetch were only read. Whether these loads met the beat was not checked. A lost zone's takeover has grown slower for [another reason](bugs/hang-1320.md).
 
+## Fewer rounds
+
+At 10,000 writes a second each, a writer's loop took 700 µs a round, and the profile was flat: 31% system calls, about 25% messages, 13% work for each block, and 6% the producers' tables. So only fewer rounds, messages and syncs could help.
+
+| Change | Why |
+|---|---|
+| **Clients on the beat.** A crowded client sends a quarter of a period early, or once it has 32 entries for each writer | It sent every millisecond, and the writer then held the entries anyway. Larger bursts would miss the beat |
+| **A slow beat** of 8 ms, while rounds take over 8 ms | It adds about 3 ms where they take 11 or more, and halves the rounds. On objects it is always on |
+| **A sync waits for as many messages as the last two bursts had,** 1 ms at most | The fixed 0.4 ms never came on with three writers, and witnesses synced twice a beat |
+
+Three writers, 128 shards and 30,000 retail writes a second ran on five shared cores, with the archive off. Other work on the machine changed from run to run, so the waits say little.
+
+| Cores | Before | The first two | All three |
+|---|---|---|---|
+| Writers' loops | 0.52, 0.54, 0.51 | 0.49, 0.51 | 0.48, 0.46, 0.50 |
+| The clients' loops | 0.17, 0.17, 0.17 | 0.14, 0.15 | 0.14, 0.14, 0.15 |
+| Brokers' journals and receipts | 0.34, 0.29, 0.22 | 0.31, 0.31 | 0.24, 0.22, 0.24 |
+| Members' syncs of notes | 0.17, 0.15, 0.11 | 0.16, 0.16 | 0.11, 0.10, 0.11 |
+| p50, ms | 9.3, 14.5, 21 | 4.8, 6.9 | 9.2, 12.9, 8.9 |
+| p99, ms | 36, 47, 225 | 26, 32 | 36, 53, 41 |
+
+The first two were not measured apart. In the last run before, a slow disk had merged the syncs by itself.
+On 32 cores, with other changes too, `storefront-half.json` went from 2.2 cores to 1.75 in the writers' loops, from 1.3 to 1.0 in the brokers, and from 0.85 to 0.8 in the metadata. Its quiet periods had a p99 of 25 to 33 ms, against 23 to 30, so the slow beat may cost what it should.
+At 100,000 writes a second on one writer nothing changed: 4.0 and 4.1 µs a write.
+
+- The first version let a lone write after a crowd wait for the beat, which `SendWindowTest` caught. Two requests in a row that find nothing under way now end the crowd at once.
+- Direct and `O_DSYNC` writes of a witness's file took 76 to 85 µs of processor time, against 89 to 104. That was not worth a second kind of file.
+- An idle cluster of `storefront.json`'s shape, without indexers, took 0.74 and 0.64 cores in its second minute, of which compilers had 0.19 and 0.13.
+
 ## What is left
 
 A writer's profile is flat. System calls take a fifth, and most of the rest is a miss in the cache for each object that an entry or a block touches: the producer's receipts (12%), the queue, and three brokers' marks.
-Reaching 2 µs needs flat tables in place of those objects. A round still costs something for each shard that has a write in it. Under a short retention, the commits of rolls are a large part of the members' time.
+Flat tables were not built: at 100,000 writes a second the producers' tables are 13% of the loop, so they could bring 4.1 µs only to 3.6. Sending is 16% and copying about 20%. A round still costs something for each shard that has a write in it. Under a short retention, the commits of rolls are a large part of the members' time.

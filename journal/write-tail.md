@@ -75,3 +75,18 @@ The goal of 12 ms is still missed, and so is BookKeeper's median. Of ours, a bro
 | **After** | 230, 240, 235 | 279, 337, 296 |
 
 It also fixed the object log's half of [hang-16](bugs/hang-16.md), whose file had named this cause all along. Services still have no warm-up but the [lead-in](lead-in.md), and snapshots still share the stores. Nothing was run at full size.
+
+## Bursts of the disk
+
+In `storefront-half.json` all nodes share a disk, and two or three times a run a witness's round rose from 3 ms to between 20 and 70. A script timed small syncs beside what brokers and the store do, three times each, on ext4 with `discard`.
+
+| Beside them | Longest sync, ms | Now |
+|---|---|---|
+| A file of 128 MiB is truncated at once | 32, 30, 27 | Brokers free in steps of 4 MiB |
+| The same, in steps of 2 MiB | 2.5, 3.0, 3.3 | |
+| 360 files of 1 MiB are deleted | 3.3, 3.1, 4.0 | We had suspected the store's sweeps, and left them |
+| Objects of 32 MiB are each written and then synced | 29, 26, 22 | The store syncs an object of 4 MiB or more in pieces of 2 |
+| The same, synced every 2 MiB | 7.9, 3.4, 7.2 | It took about as long |
+| Every MiB | 6.8, 3.3, 28 | It took a quarter longer |
+
+A half-freed file would look damaged, so its new name is synced first, and the next start finishes the job (`EmptyFilesTest`). Neither change was timed in a cluster.

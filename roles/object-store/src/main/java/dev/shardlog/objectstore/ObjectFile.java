@@ -43,6 +43,9 @@ record ObjectFile(String name, Header header, int bodyAt) {
     private static final int MAX_SEARCH_BYTES = 4 << 20;
     private static final int PREFIX_BYTES = 16;
 
+    /** Every other sync on the disk waits behind one of ours, about 1 ms a MiB. Smaller pieces would slow the object itself. */
+    private static final int PIECE_BYTES = 2 << 20;
+
     /**
      * A name starts with the version of the file's first entry, and an object's goes on with its key's tag. That is all
      * that is left if the header is lost.
@@ -84,8 +87,13 @@ record ObjectFile(String name, Header header, int bodyAt) {
         byte[] both = ByteBuffer.allocate(2 * head.length).put(head).put(head).array();
         try (Disk.File file = disk.open(name + DRAFT)) {
             file.write(0, ByteBuffer.wrap(both));
-            file.write(both.length, ByteBuffer.wrap(body));
-            file.sync();
+            int at = 0;
+            do {
+                int length = body.length - at < 2 * PIECE_BYTES ? body.length - at : PIECE_BYTES;
+                file.write(both.length + at, ByteBuffer.wrap(body, at, length));
+                file.sync();
+                at += length;
+            } while (at < body.length);
         } catch (Failure full) {
             disk.delete(name + DRAFT);
             throw full;
