@@ -54,12 +54,16 @@ final class TokenTrainer {
 
     private static Tokens commonest(LongIntHashMap uses, int wanted) {
         LongArrayList candidates = new LongArrayList();
-        LongArrayList byUses = new LongArrayList();
         for (LongIntHashMap.LongIntCursor each : uses) {
             if (each.value >= LEAST_USES) {
-                byUses.add(((long) -each.value << Integer.SIZE) | candidates.size());
                 candidates.add(each.key);
             }
+        }
+        // The map's order differs from run to run, and must not break ties.
+        candidates.sort();
+        LongArrayList byUses = new LongArrayList(candidates.size());
+        for (int place = 0; place < candidates.size(); place++) {
+            byUses.add(((long) -uses.get(candidates.get(place)) << Integer.SIZE) | place);
         }
         byUses.sort();
         boolean[] taken = new boolean[Tokens.SLOTS];

@@ -60,6 +60,14 @@ class DictionaryTest {
     }
 
     @Test
+    void theSameSamplesGiveTheSameTokens() {
+        List<byte[]> texts = Stream.generate(() -> prose(400)).limit(100).toList();
+
+        assertThat(TokenTrainer.trainOn(texts).table())
+                .isEqualTo(TokenTrainer.trainOn(texts).table());
+    }
+
+    @Test
     void aTextUnlikeTheSamplesIsLeftToZstd() {
         Dictionary dictionary = ofProse();
         byte[] usual = prose(400);
