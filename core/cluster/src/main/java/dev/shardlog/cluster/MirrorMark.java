@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Wire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +55,54 @@ public record MirrorMark(ClusterState state, List<Long> lengths, long asOfMicros
         Draft draft = new Draft(stored, false);
         draft.values().remove(KEY);
         return new MirrorMark(draft.finishAt(stored.version()), header.lengths(), header.asOfMicros());
+    }
+
+    /**
+     * What is left of it in a bucket that has lost objects. A segment's lost end becomes a gap. A partition whose snapshot is lost
+     * starts from its log if that has all, and otherwise keeps the pointer, so that it waits and says why.
+     *
+     * @param left the offsets that are left of each segment that is short, by the id under which it is stored
+     * @param manifests those of the snapshots and bases that are not whole
+     */
+    public MirrorMark after(Map<SegmentId, Long> left, Set<String> manifests) {
+        Map<String, Stored> snapshots = new TreeMap<>(state.values(SnapshotPointers.PREFIX));
+        Bases.of(state).all().stream()
+                .filter(base -> !manifests.contains(base.manifest()))
+                .forEach(base ->
+                        snapshots.put(base.key(), requireNonNull(state.values().get(base.key()))));
+        Map<String, String> current = SnapshotPointers.manifests(state);
+        state.layout().partitions().stream()
+                .filter(partition -> partition.shards().stream()
+                        .allMatch(shard -> state.shard(shard).chain().head() == 0))
+                .map(SnapshotPointers::keyOf)
+                .filter(key -> manifests.contains(current.getOrDefault(key, "")))
+                .forEach(snapshots::remove);
+        return of(
+                state,
+                state.shards().stream().map(shard -> shortened(shard, left)).toList(),
+                snapshots,
+                asOfMicros);
+    }
+
+    private Log shortened(Shard shard, Map<SegmentId, Long> left) {
+        Chain chain = shard.chain();
+        List<Segment> segments = new ArrayList<>();
+        long length = 0;
+        for (Segment segment : chain.segments()) {
+            length = left.getOrDefault(segment.storedAs(), lengthOf(segment));
+            length = length < segment.openingLength() ? 0 : length;
+            Segment.End end = segment.end();
+            segments.add(new Segment(
+                    segment.id(),
+                    segment.copy(),
+                    segment.backend(),
+                    segment.placement(),
+                    segment.start(),
+                    segment.extraBlocks(),
+                    length > 0,
+                    end == null ? null : new Segment.End(length, end.atMicros(), end.bytes())));
+        }
+        return new Log(new Chain(chain.epoch(), chain.copies(), segments), length);
     }
 
     /** The offsets that the mirror has of one of the state's segments. */

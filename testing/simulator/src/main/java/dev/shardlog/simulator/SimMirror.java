@@ -113,9 +113,13 @@ public final class SimMirror {
     }
 
     public MirrorPromotion.Result promote(SimCluster.Shape shape, String backend) {
+        return promote(shape, backend, false);
+    }
+
+    public MirrorPromotion.Result promote(SimCluster.Shape shape, String backend, boolean acceptsLoss) {
         SimNode node = world.start("promote");
         try {
-            return world.await(promote(node, shape, backend, false));
+            return world.await(promote(node, shape, backend, acceptsLoss));
         } finally {
             node.kill();
         }
@@ -142,7 +146,11 @@ public final class SimMirror {
         Map.Entry<Long, long[]> before = acked.floorEntry(mark.asOfMicros());
         for (int shard : mark.state().shardNumbers()) {
             long promised = before == null ? 0 : before.getValue()[shard];
-            History.check(mark.endOf(shard) >= promised, "the mirror has what its lag says", shard, promised);
+            History.check(
+                    mark.endOf(shard) >= promised || !promotion.lacking().isEmpty(),
+                    "the mirror has what its lag says",
+                    shard,
+                    promised);
             readAll(checker, next, shard, mark);
         }
         promoted.keepOff(List.of());

@@ -6,37 +6,25 @@ import dev.shardlog.archive.Archive;
 import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.archive.mirror.MirrorContext;
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.cluster.Base;
-import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.Promotion;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * One run of {@code promote}.
@@ -52,7 +40,6 @@ import java.util.stream.Stream;
 public final class MirrorPromotion {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int ATTEMPTS = 30;
-    private static final int CALLS_AT_ONCE = 32;
 
     /** Knows how the log is laid out. */
     public interface Packs {
@@ -136,76 +123,25 @@ public final class MirrorPromotion {
                         .thenCompose(latest -> begin(found, fresh, latest + 1, nowMicros)));
     }
 
-    private record Audited(MirrorMark mark, List<String> lacking) {}
-
     /** Listings may be late, so it looks again for a while. */
-    private CompletableFuture<Audited> audited(boolean acceptsLoss, int attempts) {
-        return look().thenCompose(last -> retry(() -> lackingOf(last)).thenCompose(lacking -> {
-            if (lacking.isEmpty() || (attempts == 1 && acceptsLoss)) {
-                return completedFuture(new Audited(last.mark(), lacking));
-            }
-            if (attempts == 1) {
-                throw Failure.conflict("the mirror is fenced, but its bucket lacks part of it:\n"
-                        + lacking.stream().limit(10).collect(Collectors.joining("\n"))
-                        + "\nRestore that and repeat this, or add --accept-loss");
-            }
-            return loop.sleep(PAUSE).thenCompose(slept -> audited(acceptsLoss, attempts - 1));
-        }));
+    private CompletableFuture<MirrorAudit> audited(boolean acceptsLoss, int attempts) {
+        return look().thenCompose(last -> retry(() -> MirrorAudit.run(last, folder, packs, manifests)))
+                .thenCompose(audit -> {
+                    if (audit.lacking().isEmpty() || (attempts == 1 && acceptsLoss)) {
+                        return completedFuture(audit);
+                    }
+                    if (attempts == 1) {
+                        throw Failure.conflict("the mirror is fenced, but its bucket lacks part of it:\n"
+                                + audit.lacking().stream().limit(10).collect(Collectors.joining("\n"))
+                                + "\nRestore that and repeat this, or add --accept-loss");
+                    }
+                    return loop.sleep(PAUSE).thenCompose(slept -> audited(acceptsLoss, attempts - 1));
+                });
     }
 
-    private CompletableFuture<List<String>> lackingOf(MirrorMarks.Last last) {
-        MirrorMark mark = last.mark();
-        List<String> lacking = new ArrayList<>();
-        if (!last.whole()) {
-            lacking.add("its latest marks, so it is whole only as of an earlier instant");
-        }
-        Set<String> objects = new TreeSet<>();
-        List<String> snapshots = Stream.concat(
-                        SnapshotPointers.manifests(mark.state()).values().stream(),
-                        Bases.of(mark.state()).all().stream().map(Base::manifest))
-                .toList();
-        return each(
-                        mark.state().shards(),
-                        shard -> packs.listedIn(folder, shard.number())
-                                .thenAccept(listed -> shard.chain().segments().forEach(segment -> {
-                                    long found = listed.getOrDefault(segment.storedAs(), 0L);
-                                    if (found < mark.lengthOf(segment)) {
-                                        lacking.add("segment " + segment.storedAs() + ", from position "
-                                                + segment.positionAfter(found) + " of shard " + shard.number());
-                                    }
-                                })))
-                .thenCompose(done -> each(
-                        snapshots,
-                        manifest -> manifests
-                                .objectsOf(manifest, folder)
-                                .thenAccept(
-                                        found -> found.ifPresentOrElse(objects::addAll, () -> lacking.add(manifest)))))
-                .thenCompose(done -> folder.listAll(SnapshotPointers.PREFIX, ""))
-                .thenCompose(listed -> {
-                    listed.forEach(item -> objects.remove(item.key()));
-                    return each(
-                            objects,
-                            key -> folder.get(key, 0, 1).thenAccept(found -> {
-                                if (found.isEmpty()) {
-                                    lacking.add(key);
-                                }
-                            }));
-                })
-                .thenApply(done -> lacking);
-    }
-
-    private static <T> CompletableFuture<?> each(Collection<T> items, Function<T, CompletableFuture<Void>> call) {
-        CompletableFuture<?> all = Done.now();
-        for (List<T> some :
-                items.stream().gather(Gatherers.windowFixed(CALLS_AT_ONCE)).toList()) {
-            all = all.thenCompose(before -> Futures.all(some.stream().map(call).toList()));
-        }
-        return all;
-    }
-
-    private CompletableFuture<Result> begin(Audited found, Command.Create fresh, int timeline, long nowMicros) {
+    private CompletableFuture<Result> begin(MirrorAudit found, Command.Create fresh, int timeline, long nowMicros) {
         TimelineJump.requireRoomFor(timeline);
-        MirrorMark mark = found.mark();
+        MirrorMark mark = found.left();
         requireFit(mark, fresh);
         Promotion promotion = new Promotion(mark, fresh);
         TimelineJump jump = promotion.jumpTo(timeline, loop.random().nextLong());

@@ -31,6 +31,8 @@ public final class MirrorPacks implements LogCopy {
     /** An ended segment is packed again if it has so many packs more than it needs. */
     private static final int SPARE_PACKS = 8;
 
+    private static final int LARGE_PACKS_IN_ONE = 32;
+
     private final Loop loop;
     private final SpareStore store;
 
@@ -63,6 +65,15 @@ public final class MirrorPacks implements LogCopy {
     }
 
     @Override
+    public CompletableFuture<Packed> pack(Part part, long from) {
+        return store.copy(part, from, part.length())
+                .thenApply(stored -> new Packed(
+                        stored.pack().next(),
+                        stored.bytes(),
+                        stored.bytes() >= store.packBytes() / LARGE_PACKS_IN_ONE));
+    }
+
+    @Override
     public void assume(SegmentId segment, long length) {
         lengthsIn(segment.shard()).merge(segment, length, Math::max);
     }
@@ -76,10 +87,13 @@ public final class MirrorPacks implements LogCopy {
     }
 
     @Override
-    public CompletableFuture<Done> extend(int shard, List<Part> parts) {
+    public CompletableFuture<Done> extend(int shard, List<Part> parts, Packer packer) {
         lengthsIn(shard).keySet().retainAll(parts.stream().map(Part::id).collect(Collectors.toSet()));
         CompletableFuture<Done> packed = new CompletableFuture<>();
-        loop.when(adopt(shard, parts), done -> packOn(new ArrayDeque<>(parts), packed), packed::completeExceptionally);
+        loop.when(
+                adopt(shard, parts),
+                done -> packOn(new ArrayDeque<>(parts), packer, packed),
+                packed::completeExceptionally);
         return packed;
     }
 
@@ -102,7 +116,7 @@ public final class MirrorPacks implements LogCopy {
     }
 
     /** Stores one pack after another. A chain of futures would grow with the backlog. */
-    private void packOn(Deque<Part> left, CompletableFuture<Done> packed) {
+    private void packOn(Deque<Part> left, Packer packer, CompletableFuture<Done> packed) {
         while (!left.isEmpty()
                 && lengthOf(left.getFirst().id()) >= left.getFirst().length()) {
             left.removeFirst();
@@ -115,14 +129,14 @@ public final class MirrorPacks implements LogCopy {
             Part part = left.getFirst();
             long from = lengthOf(part.id());
             loop.when(
-                    store.copy(part, from, part.length()),
+                    packer.pack(part, from),
                     stored -> {
                         copiedBytes += stored.bytes();
                         // An earlier pack may have been found missing meanwhile.
                         if (lengthOf(part.id()) >= from) {
-                            assume(part.id(), stored.pack().next());
+                            assume(part.id(), stored.next());
                         }
-                        packOn(left, packed);
+                        packOn(left, packer, packed);
                     },
                     failure -> packed.completeExceptionally(new Failure(
                             failure.kind(), "cannot copy segment " + part.id() + ": " + failure.getMessage())));

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.MirrorProgress;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.loglet.LogCopy;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -43,8 +44,12 @@ public final class MirrorKeeper {
     /** Besides a period, how long the holder may go without a commit. */
     private static final Duration PATIENCE = Duration.ofSeconds(12);
 
-    /** The bucket of one order. */
-    private record Opened(long since, Mirror mirror, byte[] description, MirrorAccess.Folder folder) {}
+    /**
+     * The bucket of one order.
+     *
+     * @param packer stores packs for another service's run
+     */
+    private record Opened(long since, Mirror mirror, byte[] description, MirrorAccess.Folder folder, LogCopy packer) {}
 
     private final MirrorContext context;
     private final Loop loop;
@@ -69,6 +74,7 @@ public final class MirrorKeeper {
         this.access = context.access();
         this.presence = presence;
         context.network().serve(Mirror.Try.class, asked -> tryOut(asked.description()));
+        context.network().serve(PackCrew.Pack.class, this::pack);
         metadata.onChange(this::wake);
         wake();
     }
@@ -103,6 +109,18 @@ public final class MirrorKeeper {
                     Failure failure = Failure.of(error);
                     throw failure.isTransient() ? failure : Failure.invalid(failure.getMessage());
                 });
+    }
+
+    private CompletableFuture<LogCopy.Packed> pack(PackCrew.Pack asked) {
+        return metadata.sync().thenCompose(synced -> {
+            ClusterState state = metadata.state();
+            if (asked.since() != Mirror.since(state)
+                    || MirrorProgress.of(state).promoted()
+                    || (opened != null && opened.since() != asked.since())) {
+                throw Failure.retryable("the mirror has changed");
+            }
+            return PackCrew.serve(context, state, open(state).packer(), asked);
+        });
     }
 
     private String newFolder() {
@@ -213,7 +231,7 @@ public final class MirrorKeeper {
         MirrorProgress claimed =
                 progress.claimedBy(new MirrorProgress.Claim(timeline, last + 1, presence.name(), runId));
         worker = worker == null ? loop.worker("mirror") : worker;
-        MirrorRun next = new MirrorRun(context, worker, folder, timeline);
+        MirrorRun next = new MirrorRun(context, worker, folder, bucket.since(), claimed.claim());
         return new MirrorMarks(loop, folder)
                 .takeOver(timeline, last)
                 .thenCompose(open -> prove(folder))
@@ -231,7 +249,15 @@ public final class MirrorKeeper {
         if (opened == null) {
             Mirror mirror = Mirror.of(state).orElseThrow();
             byte[] description = access.unseal(Mirror.access(state));
-            opened = new Opened(Mirror.since(state), mirror, description, access.open(description, mirror.folder()));
+            // The cluster may have moved into that bucket since.
+            var _ = access.placeOf(description);
+            MirrorAccess.Folder folder = access.open(description, mirror.folder());
+            opened = new Opened(
+                    Mirror.since(state),
+                    mirror,
+                    description,
+                    folder,
+                    context.logCopies().apply(folder.bucket()));
         }
         return opened;
     }

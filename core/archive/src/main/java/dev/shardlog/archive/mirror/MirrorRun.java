@@ -58,6 +58,7 @@ final class MirrorRun {
     private final Bucket mirror;
     private final MirrorMarks marks;
     private final LogCopy log;
+    private final PackCrew crew;
     private final MirroredSnapshots snapshots;
     private final int timeline;
 
@@ -76,15 +77,17 @@ final class MirrorRun {
     private long committedNs;
     private long committedBytes;
 
-    MirrorRun(MirrorContext context, Worker worker, Bucket mirror, int timeline) {
+    /** @param since as in {@link Mirror#since} */
+    MirrorRun(MirrorContext context, Worker worker, Bucket mirror, long since, MirrorProgress.Claim claim) {
         this.context = context;
         this.loop = context.loop();
         this.metadata = context.metadata();
         this.worker = worker;
         this.mirror = mirror;
-        this.timeline = timeline;
+        this.timeline = claim.timeline();
         this.marks = new MirrorMarks(loop, mirror);
         this.log = context.logCopies().apply(mirror);
+        this.crew = new PackCrew(context, log, claim.node(), since);
         this.snapshots = new MirroredSnapshots(context, mirror);
         this.roundDueNs = loop.nowNs();
         this.sweptNs = loop.nowNs();
@@ -222,7 +225,8 @@ final class MirrorRun {
                         .map(shard -> Done.now()
                                 .thenCompose(now -> log.extend(
                                         shard.number(),
-                                        partsOf(round.mark(), shard.chain().segments()))))
+                                        partsOf(round.mark(), shard.chain().segments()),
+                                        crew)))
                         .toList())
                 .thenApply(copied -> round);
     }

@@ -16,6 +16,7 @@ import dev.shardlog.cluster.Stored;
 import dev.shardlog.log.Chain;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,7 +42,8 @@ import java.util.stream.Stream;
  * may be deleted after the next mark.
  */
 final class MirroredSnapshots {
-    private static final int COPIES_AT_ONCE = 4;
+    /** Each has a pack of 8 MiB in hand twice. */
+    private static final int COPIES_AT_ONCE = Math.clamp(HeapPlan.OF_THIS_PROCESS.objectBytes() / (64 << 20), 1, 4);
 
     /** @param currentMillis the elapsed time at which it was last its partition's snapshot */
     private record Pointer(Stored stored, String manifest, long currentMillis) {}

@@ -3,6 +3,8 @@ package dev.shardlog.simulator.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.MirrorProgress;
@@ -12,6 +14,7 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.recovery.MirrorPromotion;
+import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimCluster.Shape;
@@ -22,8 +25,11 @@ import dev.shardlog.testkit.SimBucket.Verb;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mirror of a plain log, while its bucket, its keeper or the cluster is in trouble. */
 @Tag("slow")
@@ -125,6 +131,28 @@ class MirrorTest {
         String keeper = mirror.progress().claim().node();
         other.hold(call -> call.node().equals(keeper));
         write(3);
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void busyShardsAreDealtAmongTheServicesAndTakenBackFromOneThatFails() {
+        mirror.awaitWhole();
+        String keeper = mirror.progress().claim().node();
+        Set<String> packers = new TreeSet<>();
+        other.hold(call -> {
+            if (call.verb() == Verb.PUT && call.key().startsWith(Keys.SPARES)) {
+                packers.add(call.node());
+            }
+            return false;
+        });
+        scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
+        scene.runMillis(8000);
+        assertThat(packers).containsExactlyElementsOf(scene.cluster.names(Role.OBJECT_LOG));
+
+        other.refuse(call -> !call.node().equals(keeper) && packers.contains(call.node()));
+        scene.runMillis(6000);
+        assertThat(lagMillis()).isLessThan(5000);
+        scene.clients.finish();
         assertHasEveryWrite();
     }
 
@@ -248,6 +276,27 @@ class MirrorTest {
                 .hasMessageContainingAll("from position 0 of shard 0", "--accept-loss");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "last", "all"})
+    void aLossThatIsAcceptedBecomesAGap(String which) {
+        writeThereAndBack();
+        write(2);
+        mirror.awaitWhole();
+        scene.cluster.keepOff(scene.cluster.names(Role.OBJECT_LOG));
+        List<String> ofOneShard = other.keys(mirror.folder() + "/" + Keys.packs(Keys.SPARES, 0));
+        (switch (which) {
+                    case "first" -> List.of(ofOneShard.getFirst());
+                    case "last" -> List.of(ofOneShard.getLast());
+                    default -> ofOneShard;
+                })
+                .forEach(other::lose);
+
+        MirrorPromotion.Result promotion = mirror.promote(SHAPE, SimCluster.BROKERS, true);
+        assertThat(promotion.lacking()).isNotEmpty().allMatch(line -> line.endsWith("of shard 0"));
+        assertThat(promotion.mark().endOf(1)).isEqualTo(scene.history.ackedUntil(1));
+        mirror.start(SHAPE, promotion);
+    }
+
     @Test
     void aMirrorThatWasNeverWholeIsNotFenced() {
         SimBucket.Rule outage = other.refuse(call -> call.key().startsWith(Keys.SPARES));
@@ -273,6 +322,24 @@ class MirrorTest {
         writeThereAndBack();
 
         assertHasEveryWrite();
+    }
+
+    @Test
+    void aPromotedClusterDrainsWhatItInheritedToItsBrokers() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        SimCluster promoted = mirror.start(SHAPE, mirror.promote(SHAPE, SimCluster.BROKERS));
+        promoted.world()
+                .await(new Clients(promoted)
+                        .commit(new CopyCommand.StartDrain(SimCluster.OBJECTS, SimCluster.BROKERS, 1 << 20)));
+        promoted.awaitGreen();
+        assertThat(promoted.state().isInUse(SimCluster.OBJECTS)).isFalse();
+
+        SimMirror back = new SimMirror(promoted, scene.history);
+        back.awaitWhole();
+        MirrorPromotion.Result home = back.promote(SHAPE, SimCluster.BROKERS);
+        back.start(SHAPE, home);
+        assertThat(home.mark().state().shards()).allMatch(shard -> shard.chain().head() == 0);
     }
 
     @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Mirror;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.recovery.MirrorPromotion;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.jobs.JobScene;
@@ -117,6 +119,22 @@ class MirroredIndexesTest {
 
         assertThat(health().get("mirror_lag_millis").longValue()).isLessThan(5000);
         assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    @Test
+    void aWholeLogMakesUpForASnapshotThatTheMirrorHasLost() {
+        begin(Duration.ofHours(1));
+        Map<String, Long> ledger = feedThereAndBack();
+        scene.world.runUntil(
+                Duration.ofMinutes(10), "a snapshot", () -> !manifests().isEmpty());
+        scene.world.runFor(Duration.ofSeconds(10));
+        scene.cluster.keepOff(scene.cluster.names(Role.OBJECT_LOG));
+        assertThat(manifests()).isNotEmpty();
+        manifests().forEach(scene.cluster.otherBucket()::lose);
+
+        MirrorPromotion.Result promotion = mirror.promote(shape, SimCluster.OBJECTS, true);
+        assertThat(promotion.lacking()).isNotEmpty();
+        assertThat(new JobScene(mirror.start(shape, promotion)).found("shop")).isEqualTo(ledger);
     }
 
     @Test
