@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.Role;
@@ -101,6 +102,7 @@ final class MirrorTrial {
         rage(random.nextInt(3000));
         world.runUntil(Duration.ofMinutes(1), "the faults to end", () -> stage.isCalmFor(Duration.ZERO));
         orders.keepResuming();
+        awaitLongDrain();
         cluster.awaitGreen();
         shop.ifPresent(ApiClients::close);
         Map<Integer, Long> tails = clients.finish();
@@ -136,6 +138,22 @@ final class MirrorTrial {
         MirrorPromotion.Result result = mirror.promote(next, backend);
         stage.tell("promoted as of " + result.mark().asOfMicros());
         return result;
+    }
+
+    /** A long run has hundreds of segments, and a drain waits for a listing of each. It has time for as long as it gets on. */
+    private void awaitLongDrain() {
+        for (long before = Long.MAX_VALUE, left = undrained(); left > 0 && left < before; left = undrained()) {
+            before = left;
+            world.runFor(Duration.ofSeconds(30));
+        }
+    }
+
+    private long undrained() {
+        ClusterState state = cluster.state();
+        return state.shards().stream()
+                .flatMap(shard -> shard.chain().kept())
+                .filter(segment -> state.drainOf(segment.backend()).isPresent())
+                .count();
     }
 
     private void rage(int millis) {
