@@ -55,7 +55,7 @@ public record BucketConfig(
     }
 
     public BucketConfig {
-        if (endpoints.isEmpty() || region.isEmpty() || name.isEmpty()) {
+        if (endpoints.isEmpty() || region.isBlank() || name.isBlank()) {
             throw Failure.invalid("a bucket needs a name, a region and at least one endpoint");
         }
         for (URI endpoint : endpoints) {

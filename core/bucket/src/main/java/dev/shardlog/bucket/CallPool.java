@@ -27,7 +27,10 @@ final class CallPool implements AutoCloseable {
 
     @Override
     public void close() {
-        caller.execute(() -> clients.join().close());
+        // They may have failed to be built, which each call has been told.
+        caller.execute(() -> {
+            var _ = clients.thenAccept(S3Clients::close);
+        });
         caller.shutdown();
     }
 }

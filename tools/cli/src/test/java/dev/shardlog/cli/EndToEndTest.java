@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.node.config.OutsideBucket;
 import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -248,6 +249,11 @@ class EndToEndTest {
                 terminal.succeeds("up --bucket " + describe(own, here) + " --shards " + SHARDS + small);
                 terminal.succeeds("token create shop --rights read,write --out " + tokenFile);
                 assertThat(terminal.fails("mirror --to " + describe(own, here))).contains("own bucket");
+                try (HttpApi api = new HttpApi(ClusterFile.read(dir).urls(), ClusterFile.read(dir).token())) {
+                    Map<String, Object> blank = new HashMap<>(OutsideBucket.read(describe(mirror, there)).byKey());
+                    blank.put("region", " ");
+                    assertThatThrownBy(() -> await(api.mirrorTo(blank))).hasMessageContaining("nothing was changed");
+                }
                 ClusterFile manifest = ClusterFile.read(dir);
                 try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
                     underLoad(client, acked, "mirror --to " + describe(mirror, there), "switch --to objects");
