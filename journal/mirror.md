@@ -81,7 +81,12 @@ Real processes: 10 nodes with 16 shards, two MinIO servers and the client, all o
 | Writes acknowledged before the printed instant, and found at their positions | 31,040 of 31,040 |
 | The way back, from the last write until green | 26 s, with all 35,180 writes |
 
-THROUGHPUT
+| Another run, with a plain log on brokers and two services | |
+|---|---|
+| The first copy of 500 MB | 5.0 s, and 5.7 s of the services' CPU |
+| Lag at 20 MB/s, median and most in 20 s | 2.5 s, 4.1 s. The services used 3.3 s and 2.9 s of CPU |
+
+So plan a core for each 65 MB/s. Each figure is of one run. Nothing was measured against S3, across regions, or beyond these rates.
 
 ## Wrong guesses
 

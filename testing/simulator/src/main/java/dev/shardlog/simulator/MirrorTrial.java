@@ -1,7 +1,7 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.recovery.MirrorPromotion;

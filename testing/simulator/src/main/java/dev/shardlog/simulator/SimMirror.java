@@ -132,6 +132,10 @@ public final class SimMirror {
     public SimCluster start(SimCluster.Shape shape, MirrorPromotion.Result promotion) {
         MirrorMark mark = promotion.mark();
         ApiClients.require(mark.asOfMicros() >= promisedMicros, true, "the mark is as late as the lag has said");
+        List<String> ofOldNodes = promotion.first().values().keySet().stream()
+                .filter(key -> cluster.names().stream().anyMatch(key::contains))
+                .toList();
+        ApiClients.require(ofOldNodes, List.of(), "a promotion leaves out what the metadata keeps of each old node");
         World next = new World(world.random().nextLong());
         next.runFor(Duration.ofNanos(world.nowNs()));
         SimCluster promoted = SimCluster.promoted(next, shape, cluster.otherBucket(), folder(), promotion);

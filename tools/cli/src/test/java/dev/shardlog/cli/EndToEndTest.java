@@ -1,6 +1,5 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.node.config.OutsideBucket;
 import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
@@ -249,8 +249,10 @@ class EndToEndTest {
                 terminal.succeeds("up --bucket " + describe(own, here) + " --shards " + SHARDS + small);
                 terminal.succeeds("token create shop --rights read,write --out " + tokenFile);
                 assertThat(terminal.fails("mirror --to " + describe(own, here))).contains("own bucket");
-                try (HttpApi api = new HttpApi(ClusterFile.read(dir).urls(), ClusterFile.read(dir).token())) {
-                    Map<String, Object> blank = new HashMap<>(OutsideBucket.read(describe(mirror, there)).byKey());
+                try (HttpApi api = new HttpApi(
+                        ClusterFile.read(dir).urls(), ClusterFile.read(dir).token())) {
+                    Map<String, Object> blank = new HashMap<>(
+                            OutsideBucket.read(describe(mirror, there)).byKey());
                     blank.put("region", " ");
                     assertThatThrownBy(() -> await(api.mirrorTo(blank))).hasMessageContaining("nothing was changed");
                 }
