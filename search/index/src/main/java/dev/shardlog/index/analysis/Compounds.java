@@ -1,5 +1,6 @@
 package dev.shardlog.index.analysis;
 
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharArraySet;
@@ -34,6 +35,10 @@ final class Compounds extends TokenFilter {
         int shortest = part.count("min_subword_size", 2);
         int longest = part.count("max_subword_size", 15, LONGEST_PART);
         boolean onlyLongest = part.flag("only_longest_match", false);
+        if (shortest == 0) {
+            // Lucene's would find an empty word at one place for ever.
+            throw Failure.invalid("[min_subword_size] must be 1 or more");
+        }
         return in -> {
             Compounds whole = new Compounds(in, shortest, longest);
             return whole.new Typed(new DictionaryCompoundWordTokenFilter(

@@ -141,15 +141,18 @@ public record FunctionClause(
                             case MIN -> score;
                             case MAX, REPLACE -> 0;
                         });
+                // The margin does not cover the rounding of the smallest floats.
                 factors.narrow(
                         window,
-                        switch (asked.boostMode()) {
-                            case MULTIPLY -> MARGIN * score / best;
-                            case SUM -> MARGIN * score - best;
-                            case AVG -> 2 * MARGIN * score - best;
-                            case MIN, REPLACE -> MARGIN * score;
-                            case MAX -> 0;
-                        });
+                        score < Float.MIN_NORMAL
+                                ? 0
+                                : switch (asked.boostMode()) {
+                                    case MULTIPLY -> MARGIN * score / best;
+                                    case SUM -> MARGIN * score - best;
+                                    case AVG -> 2 * MARGIN * score - best;
+                                    case MIN, REPLACE -> MARGIN * score;
+                                    case MAX -> 0;
+                                });
             };
         }
     }

@@ -101,6 +101,9 @@ public record SortOrder(
             if (!Field.of(unmapped).docValues() && !mappings.isEmpty()) {
                 throw Failure.invalid("no mapping found for [" + path + "] to sort by; see [unmapped_type]");
             }
+            if (unmapped.isSpecial()) {
+                throw Failure.invalid("[unmapped_type] [" + unmapped.label() + "] is not supported");
+            }
             column = new SearchColumn(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
         }
         String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
