@@ -33,9 +33,8 @@ So the newcomer votes from the first election, and the pause is that election. I
 - If the old leader dies between its commit and the first message after it, the old group needs a majority to finish. While a dead member is being replaced, or a lone one joined, that means waiting for that leader.
 - `recover` still goes by the lists in the members' files.
 - Restarting on an edited list remains for clusters that were never changed by command, since earlier releases documented it.
-- The metadata waits for an operator if most of a new list restarts before it has stored anything ([hang-1335](bugs/hang-1335.md)).
 
 ## A tester's trial
 
 A tester, a model, made six changes on real processes under a checked load. It killed the first member to store a change, all members, or two newcomers of five at that moment, brought back an old disk and an empty one, killed everything, and ran `recover`.
-All 2,699 acknowledged documents and 182 fields were there, and no write failed before everything was killed. The handing over of witnesses' notes was only read. Other runs found [hang-1330](bugs/hang-1330.md), [hang-1331](bugs/hang-1331.md), [hang-1334](bugs/hang-1334.md) and hang-1335.
+All 2,699 acknowledged documents and 182 fields were there, and no write failed before everything was killed. The handing over of witnesses' notes was only read. Other runs found [hang-1330](bugs/hang-1330.md), [hang-1331](bugs/hang-1331.md), [hang-1334](bugs/hang-1334.md) and [hang-1335](bugs/hang-1335.md).

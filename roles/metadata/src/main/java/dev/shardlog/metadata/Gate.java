@@ -121,7 +121,15 @@ final class Gate {
     private boolean copying;
     private boolean barrierFailed;
 
-    Gate(Loop loop, Network network, Runs runs, Seats seats, StoreFormat.Contents disk, Release release) {
+    /** @param isNewcomer whether the disk has its {@link TicketFiles ticket} for this seating, so that it lacks nothing by being empty */
+    Gate(
+            Loop loop,
+            Network network,
+            Runs runs,
+            Seats seats,
+            StoreFormat.Contents disk,
+            boolean isNewcomer,
+            Release release) {
         this.release = release;
         this.runs = runs;
 
@@ -139,7 +147,7 @@ final class Gate {
                 dispute != null && seats.owns(disk.image()) ? disk.image().emptied() : seats.startingFrom(disk.image());
         boolean forgetful = disk.damaged()
                 || dispute != null
-                || disk.image().tip().index() == 0
+                || (disk.image().tip().index() == 0 && !isNewcomer)
                 || stored.tip().index() == 0;
         this.held = stored;
         this.heldState = stored.latest();

@@ -70,6 +70,7 @@ public final class MetadataMember {
     private final Network network;
     private final Runs runs;
     private final Disk disk;
+    private final TicketFiles tickets;
     private final Address self;
     private final Seats seats;
     private final MetadataTuning tuning;
@@ -100,6 +101,7 @@ public final class MetadataMember {
         this.network = network;
         this.runs = new Runs(loop, network);
         this.disk = disk;
+        this.tickets = new TicketFiles(disk);
         this.self = self;
         this.tuning = tuning;
         this.feed = new Feed(loop, tuning.feedCommands());
@@ -107,7 +109,13 @@ public final class MetadataMember {
         this.diskWorker = loop.worker("metadata-disk");
         this.difference = new DifferenceReport(loop);
         this.seats = new Seats(
-                loop, network, transfers, new Image.Seat(List.copyOf(members), self), tuning.release(), this::takeSeat);
+                loop,
+                network,
+                transfers,
+                new Image.Seat(List.copyOf(members), self),
+                tuning.release(),
+                ticket -> diskWorker.run(() -> tickets.add(ticket)),
+                this::takeSeat);
         openGate();
         loop.every(loop.timings().election(), () -> {
             if (running == null || !running.consensus().knowsLeader()) {
@@ -216,14 +224,16 @@ public final class MetadataMember {
 
     private void openGate() {
         StoreFormat.Contents stored;
+        boolean isNewcomer;
         try {
             stored = MemberStore.read(disk, tuning.release());
+            seats.load(stored.image());
+            isNewcomer = tickets.hasOneOf(seats.seating());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
-        seats.load(stored.image());
         if (!seats.isSpare()) {
-            Gate opened = new Gate(loop, network, runs, seats, stored, tuning.release());
+            Gate opened = new Gate(loop, network, runs, seats, stored, isNewcomer, tuning.release());
             gate = opened;
             storeAndRun(opened.passed(), opened::restarted);
         }
@@ -245,6 +255,7 @@ public final class MetadataMember {
         loop.when(
                 taken.thenCompose(image -> diskWorker.run(() -> {
                     MemberStore.write(disk, image);
+                    tickets.clear();
                     return image;
                 })),
                 image -> {

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
@@ -17,7 +18,9 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,13 +74,17 @@ final class Seats {
     private boolean fetching;
     private boolean isListedElsewhere;
 
-    /** @param moved runs after each change, with whether the seating has this run's ticket */
+    /**
+     * @param storing makes a spare's ticket durable
+     * @param moved runs after each change, with whether the seating has this run's ticket
+     */
     Seats(
             Loop loop,
             Network network,
             Transfers transfers,
             Image.Seat configured,
             Release release,
+            LongFunction<CompletableFuture<Done>> storing,
             Consumer<Boolean> moved) {
         this.loop = loop;
         this.network = network;
@@ -99,12 +106,17 @@ final class Seats {
         });
         network.serve(AskTicket.class, asked -> {
             ticket = ticket == 0 ? loop.random().nextLong(1, Long.MAX_VALUE) : ticket;
-            return completedFuture(new Ticket(self, ticket));
+            Ticket given = new Ticket(self, ticket);
+            return (isSpare() ? storing.apply(ticket) : Done.now()).thenApply(stored -> given);
         });
     }
 
     List<Address> members() {
         return known.members();
+    }
+
+    Seating seating() {
+        return known.seating();
     }
 
     Image.Seat seat() {

@@ -14,9 +14,9 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,9 +186,29 @@ class SeatingTest {
     }
 
     @Test
-    @KnownBug(id = "hang-1335", failsWith = "3 members vote")
     void bothNewMembersMayRestartAsTheyGetTheirSeats() {
         growWhileRestarting(2);
+    }
+
+    @Test
+    void twoNewMembersThatHaveVotedAndLostTheirFilesAreWaitedFor() throws IOException {
+        start(1, 1, 0);
+        List<String> newcomers = List.of(add(), add());
+        awaitVoters(3);
+        for (String name : newcomers) {
+            scene.cluster.node(name).kill();
+            SimDisk disk = scene.cluster.node(name).disk();
+            for (String file : disk.list()) {
+                if (file.endsWith("metadata.log")) {
+                    disk.delete(file);
+                }
+            }
+            disk.syncFolder();
+        }
+        newcomers.forEach(scene.cluster::reboot);
+        scene.cluster.reboot("metadata-1");
+        scene.runMillis(10_000);
+        assertThat(scene.cluster.member("metadata-1").condition().waitingFor()).contains("empty or damaged");
     }
 
     @Test
