@@ -17,4 +17,6 @@ When the other was then paused, no copy counted and the limit ended. The reload 
 
 Such a copy still begins no limit. But under one, feeds get half of its speed, and no less than 1.5 times the usual load. If it is the last copy, a limit stays, or begins once it has lost another 30,000 writes.
 
+The second run caught up, but in 44 s. Half of the speed was taken of applying, where indexing was the slower stage. And the peer lent no files, since a paced flood keeps it 1.5 s behind; it now lends up to 10 s.
+
 **Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, `FeedCreditTest.aCopyCatchesUpDuringAFlood`, and `scenarios/cold-indexer.json`.

@@ -6,7 +6,7 @@
 
 **Cause.** That copy took its segments from a starved one. So it was behind, and therefore called itself slow; between two slow copies the first leads. Past 3 s of lag it took no searches.
 
-**Fix.** A second copy that has applied all that its slow leader has, and has room for more text, leads for 5 s. If it is fresh by then it stays. Otherwise it tries again after 15 s. In a flood its buffer is full, so it does not try.
+**Fix.** A second copy whose text has waited 3 s, that has applied all that its slow leader has, and has room for more text, leads for 5 s. If it is fresh by then it stays. Otherwise it tries again after 15 s. At first it tried from 1.5 s, and so changed leaders all through a paced flood.
 In simulation it was fresh after 3 s, where it was still 5 s behind after 30 s.
 
 **Wrong guesses.** That workers idle because only the loop hands them searches: on that partition's other copies they waited for a core instead. And that the window closed for delay on the wire: it heeds only the copies' own queues.

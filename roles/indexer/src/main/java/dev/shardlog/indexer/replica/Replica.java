@@ -322,6 +322,11 @@ public final class Replica implements LocalCopy {
     }
 
     @Override
+    public boolean isWithin(Duration staleness) {
+        return lag.stalenessMillis() <= staleness.toMillis();
+    }
+
+    @Override
     public Partition partition() {
         return partition;
     }

@@ -35,6 +35,12 @@ public final class Indexing {
     private static final Duration FIRST_REST = Duration.ofSeconds(4);
     private static final Duration LONGEST_REST = Duration.ofSeconds(64);
 
+    /** Text that waits this long takes a copy out of searches. A paced flood keeps it below. */
+    private static final Duration RELIEVES_AT = Duration.ofSeconds(3);
+
+    /** A paced flood keeps a copy a few seconds behind, which is still far newer than a snapshot. */
+    private static final Duration LENDS_WITHIN = Duration.ofSeconds(10);
+
     /** Time to work off the last leader's backlog, and to measure the lag anew. */
     private static final Duration RELIEF = Duration.ofSeconds(5);
 
@@ -215,7 +221,7 @@ public final class Indexing {
     }
 
     CompletableFuture<SegmentMessages.Loan> lend(SegmentMessages.Borrow borrow) {
-        if (!copy.hasCaughtUp() || copy.isBehind()) {
+        if (!copy.hasCaughtUp() || (copy.isBehind() && !copy.isWithin(LENDS_WITHIN))) {
             throw Failure.retryable(node.name + " is behind the log");
         }
         return loans.lend(borrow);
@@ -267,7 +273,9 @@ public final class Indexing {
 
     private void judge(Duration age) {
         Duration limit = period.plus(loop.timings().leaderLate());
-        if (isHeldBack() && (reliefNs.isEmpty() || loop.hasElapsed(reliefNs.getAsLong(), AFTER_VAIN_RELIEF))) {
+        if (age.compareTo(RELIEVES_AT) > 0
+                && isHeldBack()
+                && (reliefNs.isEmpty() || loop.hasElapsed(reliefNs.getAsLong(), AFTER_VAIN_RELIEF))) {
             reliefNs = OptionalLong.of(loop.nowNs());
         }
         boolean relieves = reliefNs.isPresent() && !loop.hasElapsed(reliefNs.getAsLong(), RELIEF);

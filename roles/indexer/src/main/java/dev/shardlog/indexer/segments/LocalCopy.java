@@ -5,6 +5,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Worker;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +27,9 @@ public interface LocalCopy {
     boolean hasCaughtUp();
 
     boolean isBehind();
+
+    /** Whether every write that was acknowledged so long ago is searchable. */
+    boolean isWithin(Duration staleness);
 
     /** Whether the node is short of memory for the fields of segments, so that it must choose its own. */
     boolean isCramped();

@@ -74,6 +74,12 @@ final class Copy {
         return applying.backlog() - leastBacklog;
     }
 
+    /** In writes a second, by its slower stage. Until its first segment, that of text is not known. */
+    double throughput() {
+        double text = hasTextBacklog ? indexing.usualSpeed() : 0;
+        return text > 0 ? Math.min(text, applying.usualSpeed()) : applying.usualSpeed();
+    }
+
     boolean hasNoBacklog() {
         return applying.backlog() + indexing.backlog() == 0;
     }

@@ -248,7 +248,7 @@ public final class FeedCredit {
     private double rateToRecover(List<Copy> heard) {
         return heard.stream()
                 .filter(copy -> copy.recovering && copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed)
-                .mapToDouble(copy -> copy.applying.usualSpeed() / 2)
+                .mapToDouble(copy -> copy.throughput() / 2)
                 .min()
                 .orElse(Double.MAX_VALUE);
     }

@@ -383,6 +383,16 @@ class FeedCreditTest {
     }
 
     @Test
+    void alsoIfIndexingIsTheSlowerStage() {
+        setSpeed(3 * SPEED);
+        feed(LIGHT, 20);
+        feed(3 * SPEED, 20);
+        returnBehind(3 * SPEED);
+        assertThat(feed(3 * SPEED, 25)).isGreaterThan(SPEED * 45L / 100);
+        assertThat(second.recovering).isFalse();
+    }
+
+    @Test
     void aFloodThatBeginsWhileTheLastCopyCatchesUpIsLimited() {
         feed(SPEED / 2, 20);
         returnBehind(SPEED / 2);
