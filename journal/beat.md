@@ -115,7 +115,7 @@ Three writers, 128 shards and 30,000 retail writes a second ran on five shared c
 | p99, ms | 36, 47, 225 | 26, 32 | 36, 53, 41 |
 
 The first two were not measured apart. In the last run before, a slow disk had merged the syncs by itself.
-On 32 cores, with other changes too, `storefront-half.json` went from 2.2 cores to 1.75 in the writers' loops, from 1.3 to 1.0 in the brokers, and from 0.85 to 0.8 in the metadata. Its quiet periods had a p99 of 25 to 33 ms, against 23 to 30, so the slow beat may cost what it should.
+On 32 cores, with other changes too, `storefront-half.json` went from 2.2 cores to 1.75 in the writers' loops, from 1.3 to 1.0 in the brokers, and from 0.85 to 0.8 in the metadata. Its quiet periods had a p99 of 25 to 33 ms, against 23 to 30. So the slow beat may cost 2 to 3 ms there; it was not run alone.
 At 100,000 writes a second on one writer nothing changed: 4.0 and 4.1 µs a write.
 
 - The first version let a lone write after a crowd wait for the beat, which `SendWindowTest` caught. Two requests in a row that find nothing under way now end the crowd at once.
