@@ -14,7 +14,7 @@ The first guess was that rewriting made the pile, and that small segments should
 | `sync_file_range` in place of a mapping's `force` | A little better below, but it needs Linux and a native call |
 | A bound on all of a folder's unsynced bytes | Not built. **While a load outruns its merges, up to 100 small segments are dirty: 700 MB a copy** |
 
-On 32 cores the whole scenario's dirty pages then peaked at 3.4 GB, and the stall was gone. But acknowledgements now took 200 to 350 ms about every 30 s. We blamed the size of the pieces, which was wrong.
+On 32 cores the whole scenario's dirty pages then peaked at 3.4 GB, and the stall was gone. But acknowledgements now took 200 to 350 ms about every 30 s. Deleting is one cause, though [not the last](#what-is-left).
 
 ## Deleting
 
@@ -39,3 +39,10 @@ Truncating would break a reader that still has the file open, or a copy by hard 
 ## What it costs
 
 A large merge, a download and a large checkpoint now wait for the disk, once for each MiB. Two loads side by side took 71 and 72 s here, where the processors were the limit. A disk that needs 10 ms for a sync would hold each to under 100 MB/s, which was not tried.
+
+## What is left
+
+**The bursts did not end.** With all of this, the scenario's disk took 330 to 450 MB/s, where it had taken 230 to 290 and one flush. Whenever its queue passed about 15, acknowledgements took 300 to 500 ms.
+Their p99 from 20 to 44 s was 298 ms, against 81 for the earlier code in turn, whose flush comes after that stretch. So one collapse was traded for several bursts.
+
+The threads that were busy then suggest uploads of snapshots to the bundled store, which shares the disk. That was not confirmed. Pacing those, and resting between syncs, are the next things to try.
