@@ -13,5 +13,5 @@ Weighing segments by their likely matches would be wrong less often, but would o
 | The storefront's mix: scoring and keeping the hits of text searches | 9.0 | 5.9 |
 | Ruling out | 7.6 | 7.4 |
 
-Those are single profiles of `PartitionBench`. The guess had been that scoring would fall by two thirds. What is left are the matches of small segments, which are scored unscreened, and documents with two words, whose bound is loose at any bar.
+Those are single profiles of `PartitionBench`; [the timings](search-under-writes.md) gained about 5%. The guess had been that scoring would fall by two thirds. What is left are the matches of small segments, which are scored unscreened, and documents with two words, whose bound is loose at any bar.
 The same build lets a `bool` of words within a `dis_max` count its words as it scores them, where it used to match them first. Neither was timed alone.

@@ -16,10 +16,10 @@ Figures are µs for a text, and the share of its size that it keeps, on one busy
 | zstd at level 3, on texts alone, two passes | 7.5, 8.2; 25, 24; 0.40 | 6.5, 5.7; 18, 16; 0.40 |
 | **4,096 tokens of 7 bytes,** in turn with those | 1.6, 2.8; 16, 15; 0.39 | 1.8, 2.0; 15, 15; **0.50** |
 
-No setting of zstd was much quicker without being far larger. The tokens follow the idea of FSST, with codes of 12 bits. No library of it for Java was looked at: its 255 codes halve prose at best.
+No setting of zstd was much quicker without being far larger. The tokens follow the idea of FSST, with codes of 12 bits. FSST itself, with 255 codes, was not tried.
 More tokens keep a little less, but their table would be 70 KB in each small segment, and leave the processor's nearest cache.
 
 **What it costs.** Real texts take a quarter more bytes, on the disk, in snapshots and between copies. So both kinds are trained, and zstd is kept where tokens would take over 1.3 times its bytes, as for texts that share long passages.
-Training took 0.2 s more, when cold. A text over 16 KiB, or one unlike the samples, goes to zstd with no dictionary.
+Whole segments of the real catalog grew by 6 and 9%. Training took 0.2 s more, when cold. A text over 16 KiB, or one unlike the samples, goes to zstd with no dictionary.
 
 **Not built:** mapping the file, which by estimate would save 4 µs more of each source. A thread that waits for a mapped page holds up every pause of the collector, so a slow disk would stop the indexer's loop.
