@@ -93,4 +93,5 @@ So plan a core for each 65 MB/s. Each figure is of one run. Nothing was measured
 - Closing the client of a bucket that had just been tried logged errors from the SDK's threads. It now closes when idle.
 - A region of one blank stopped the service that tried it: the SDK refused to build a client, and closing that threw. Such a file is now refused, and closing tolerates it.
 - `promote --accept-loss` first kept the mark's ends, so a shard whose last pack was lost would have waited for ever. The lost part is now a gap.
+- The promoted state kept a request's hold on a name, under its old node. Seed 9,000,000,126 showed that, once the trial checked that no key names an old node.
 - One seed's old cluster did not finish a drain in two minutes. It was slow and not stuck: 39 segments of one shard, at 8 in 30 s under late listings. The trial now waits for as long as a drain gets on.

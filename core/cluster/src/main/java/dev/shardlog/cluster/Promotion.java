@@ -35,6 +35,7 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
             "marks/",
             "recovered-ends",
             "refused-links/",
+            "reserved/",
             "restarts/",
             "seating",
             "shortfalls/",
