@@ -79,6 +79,7 @@ Real processes: 10 nodes with 16 shards, two MinIO servers and the client, all o
 | An append on objects, median, and with the mirror's server paused for 30 s | 84 ms, 80 ms |
 | `promote` under load, and `up` until green | 3.8 s, 25 s. A new cluster's first `up` took 32 s |
 | Writes acknowledged before the printed instant, and found at their positions | 31,040 of 31,040 |
+| Another run, with six nodes killed and a switch in 29 s: the most lag, and the promised writes found | 4.3 s; 12,880 of 12,880 |
 | The way back, from the last write until green | 26 s, with all 35,180 writes |
 
 | Another run, with a plain log on brokers and two services | |
@@ -87,6 +88,10 @@ Real processes: 10 nodes with 16 shards, two MinIO servers and the client, all o
 | Lag at 20 MB/s, median and most in 20 s | 2.5 s, 4.1 s. The services used 3.3 s and 2.9 s of CPU |
 
 So plan a core for each 65 MB/s. Each figure is of one run. Nothing was measured against S3, across regions, or beyond these rates.
+
+In the first run, a switch and a writer's restart took about 35 s together, right after the mirror's server had been resumed. Writes went on. The same steps took 11 s when repeated, and the cause is not known.
+
+In the simulator, 150 seeds promote under faults of processes, links and the mirror's bucket. One failed, as told below. Another 23 passed with the usual faults of disks, fleets and one clock added, which the committed trial lacks.
 
 ## Wrong guesses
 
