@@ -191,6 +191,10 @@ final class LateRequestsTest {
             reload.run();
         };
         all.put("DELETE /_log/jobs/{index}", new Story(firstReload, "DELETE /_log/jobs/tonight", reload));
+        String mirror = "PUT /_cluster/mirror {}";
+        String noMirror = "DELETE /_cluster/mirror";
+        all.put("DELETE /_cluster/mirror", new Story(doing(mirror), noMirror, doing(mirror)));
+        all.put("PUT /_cluster/mirror", new Story(doing(noMirror), mirror, doing(noMirror)));
         String take = "PUT /_log/producers/stock";
         String forget = "DELETE /_log/producers/stock";
         all.put("PUT /_log/producers/{name}", new Story(doing(), take, doing(take)));
