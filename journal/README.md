@@ -58,6 +58,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Damaged objects](object-damage.md) | Only the segments whose tail one may hide wait |
 | [Judging a bucket's lifecycle rules](lifecycle-rules.md) | A rule that is unread or not understood is never harmless |
 | [Zones in the bundled store](guests-in-other-zones.md) | A key whose holders share a zone gets a copy in another |
+| [Where a write on objects waits](wait-on-objects.md) | Each stage, beside the least that the store allows |
+| [A mirror in another bucket](mirror.md) | The log is packed again, and marks say what is whole |
 
 ## Nodes and their messages
 
@@ -90,6 +92,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The peak's budget](peak-budget.md) | Every timing of the whole cluster, by kind of thread |
 | [One plan of the heap](heap-plan.md) | One class has every role's shares, and the smallest heap limits the fields |
 | [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
+| [A side loop for a member's witness](side-loop.md) | Notes no longer share a thread with Raft |
+| [Compiler profiles from a training run](trained-profiles.md) | Nodes start with what a run of the whole has taught the compiler |
 
 ## Documents and search
 
@@ -148,6 +152,14 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Whose idempotency key it is](idempotency-keys.md) | A key belongs to its token's name |
 | [A bound on deleted data](erasure.md) | Segments and snapshots are written again before their deleted data passes the bound |
 | [Keeping Lucene's fields within the heap](field-memory.md) | Fields in segments have a budget |
+| [Texts as tokens](token-texts.md) | Stored text is read four times as quickly, for a little more disk |
+| [Foretelling the last hit](forecast-bar.md) | Ranking skips by a guess, and goes again if that was wrong |
+| [Halving a query in a real cluster](search-under-writes.md) | A miss, and what stands in the way |
+| [Segments, and the disk that others sync on](steady-disk.md) | Files are synced and freed in pieces |
+| [An indexer's cores at the peak](indexing-cost.md) | Cheaper inverting and merging, and why text showed late |
+| [A copy that wakes far behind](waking-far-behind.md) | It takes a peer's files or the snapshot |
+| [Points as one column of numbers](points.md) | Nearby searches, timed beside OpenSearch's |
+| [A reload that keeps live prices](reload.md) | The writes since the file are logged again, each once |
 
 ## Many machines
 
@@ -197,6 +209,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A quarter of the storefront](storefront-quarter.md) | The first speed work in a whole cluster, beside 0.4.0 |
 | [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [The storefront at full size](full-size.md) | What 720 cores hold, what faults cost there, and where the cores go |
+| [Where the time goes at full size](where-the-time-goes.md) | Each phase beside its limit, and why the last machines were last |
+| [The scenarios of overload, on four cores](overload-on-four-cores.md) | What each showed |
 | [Running in containers](containers.md) | Who says that a cluster is new, probes, handing over, limited tokens, and why erasure waits |
 | [Witnesses](witnesses.md) | Which disks note a shard's end, and what that costs |
 | [The names of packs](pack-names.md) | How the copy of the brokers' log is found without a listing |
