@@ -157,3 +157,40 @@ The two scenarios ran in turn, three times each. No run broke a promise, the gen
 - In `storefront-half.json` the dirty pages were flushed between 45 and 57 s in all three runs. In the first, the only failed queries fell just after that.
 - A host that takes 2% of the cores' time is enough to fail a tenth of the queries, so the load is still at the edge.
 - `worst-day.json` ran a second time on the same product, and passed. Its brownout took 783 ms, its first fault 903, and its last 3,963 of the 4,000 allowed.
+
+## With trained profiles and steady write-back
+
+[The profiles](trained-profiles.md) have an entry of their own. These are all the runs since, in order; a rule in the first column begins another machine. **None passed every check.** None lost, doubled or reordered a write. Times are in ms.
+
+| `storefront-half.json` | Starved, s | Worst shard there, back | Ack p99 | Price p99 | Worst second's write shows | Query p99 | Failed, % | Paced | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| Limit | | 250 | 25 | 50 | 1,000 | 50 | 0 | 0 | 12 |
+| — `e75a2817` | 241 | 557, 330 | 82 | 531 | 2,187 | 449 | 0.33 | 0 | 21.3 |
+| `40a97239`, sampled | 64 | 636, 9,388 | 78 | 599 | 13,107 | Infinite | 8.1 | 90,707 | 22.2 |
+| — `9b83e429` | 2 | 646, 266 | 61 | 132 | 1,754 | 223 | 0.12 | 0 | 20.9 |
+| The same with profiles, as are all below but `40a97239` | 2 | 273, 199 | 262 | 214 | 1,057 | 102 | 0 | 0 | 19.5 |
+| — `d4f702f4` | 58 | 276, 232 | 169 | 87 | 977 | 117 | 0 | 0 | 18.8 |
+| The same, sampled | 29 | 327, 513 | 177 | 218 | 1,132 | 206 | 0 | 0 | 17.8 |
+| — `5cc28756` | 38 | 435, 501 | 298 | 573 | 1,227 | 255 | 0 | 0 | 19.7 |
+| `40a97239` | 6 | 943, 777 | 81 | 628 | 1,671 | 280 | 0 | 92 | 21.5 |
+| — `4db8d5d5` | 396 | 769, 14,505 | 126 | 251 | 5,722 | Infinite | 10 | 71,761 | 20.1 |
+
+| `shop-day.json`, on the same machines | Starved, s | Worst shard there, back | Ack p99 | Price p99 | Worst second's write shows | Query p99 (80) | Failed, % | Paced | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| — `40a97239`, sampled | 21 | 392, 259 | 38 | 145 | 6,369 | Infinite | 2.3 | 0 | 19.0 |
+| — `9b83e429` | 1,239 | 13,700, 258 | 13,976 | 3,551 | 9,871 | Infinite | 12 | 83,559 | 19.1 |
+| The same with profiles, as are those below | 187 | 215, 218 | 31 | 63 | 3,008 | 71 | 0 | 0 | 17.4 |
+| — `d4f702f4`, sampled | 44 | 252, 228 | 31 | 42 | 3,531 | 1,013 | 0.06 | 0 | 17.4 |
+| — `4db8d5d5` | 2,264 | 49,506, 30,696 | 34,898 | 2,404 | 11,117 | Infinite | 37 | 44,034 | 12.9 |
+
+The generator ran late in the first table's second run and the second table's last. That first one collapsed at 60 s, with 576 unordered moves. No other run had any.
+The last machine was starved, so **its two runs do not rule out that the product got worse after `5cc28756`.** `worst-day.json` passed once at `5cc28756`, with longest waits of 906, 236, 573, 592, 971 and 3,938 ms.
+
+**What stands in the way:**
+
+- **The shared disk.** In its quiet periods `storefront-half.json` is near its limits: acknowledgements take 25 to 40 ms at p99, and queries 18 to 40. Two or three times a run the disk's queue rises from about 6 to over 15, a witness's sync from 3 ms to 20 or more, and acknowledgements to 200 to 500.
+  Steady write-back ended the one great flush, but the disk now takes 330 to 450 MB/s where it took 230 to 290. **The acknowledgements' p99 got worse,** from about 80 ms to 170 to 300. Deleting in steps did not cure it. We suspect snapshots, and did not show it.
+- **The first searches.** `shop-day.json` spends 4 to 7 s loading postings (1.4 cores), facets' terms (1.1), peaks (0.3) and derived structures (0.9), beside merges left from the preload (1.6). Nothing builds those before a search asks.
+- **The cores.** Searching takes 4.2, applying 2.3, indexers' loops 1.8, writers' loops 1.75, gateways 1.7, inverting and merging 1.5, and the generator 3.5 more. Runs that the host starved for 396 s or more all collapsed.
+
+Other collectors were not tried again, and the generator was not made cheaper but for its client.

@@ -30,5 +30,5 @@ One build (`9b83e429c`), in turn on 32 cores, one run each. The caches came from
 
 - Training takes two minutes and leaves 400 MB. It is too heavy for a node's own start, so `run` uses profiles only after `shardlog train`. The container image and the service file turn caches off, and **gain nothing.**
 - **The training's load comes from the generator that the scenarios use,** with other sizes, rates and seed. Another shop's requests will leave more of the profiles' branches, and be compiled again as before. That was not measured.
-- A cache holds compressed pointers, so a heap of over 31 GB cannot use it.
+- A cache holds compressed pointers, so a heap of over 31 GB cannot use it. The JVM then prints three lines of error, and runs on.
 - A switch still takes 2 to 2.5 cores of compilers for 2 s. We guess that the object path's classes are first initialised then. Initialising them at the start was not tried.
