@@ -37,7 +37,7 @@ The metadata had no majority for 100 s under a feed on brokers. Three seconds af
 | `LastCopy` takes the bucket's copy of a lost block, and `ChainWatch` lets an ended segment move there | Yes: the copy is read and compared |
 | `query-overload.json` asks for three times the best rate, in place of 2,400 a second | The limits are the same, but its results cannot be compared with older ones |
 | Three of `SurgeQueueTest`'s trials have a usual load that is 3 to 5 times lighter | **No.** Busy partitions no longer have a limit on surges, so nothing holds their delay short |
-| Tests that run `switch` pass `--no-guard` | Yes, as before. But they do not cover the new default under load. This review missed that one passed it to 0.4.0, which [broke a scenario](last-check.md#the-third-check) |
+| Tests that run `switch` pass `--no-guard` | Yes, as before. But they do not cover the new default under load. This review missed that one passed it to 0.4.0, which [broke a scenario](last-check.md) |
 
 ## Not tried
 

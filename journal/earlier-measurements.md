@@ -2,7 +2,7 @@
 
 [Performance](../docs/performance.md) has the figures of today's release. A **goal** is a target that the project set itself, and **bold** marks a miss. Runs are listed in
 order, the worse ones too. Unless another command is given, a figure comes from `./shardlog bench scenarios/FILE`, which
-[checks every write](../docs/reference/scenarios.md#promises). No run lost, doubled or reordered an acknowledged one.
+[checks every write](../scenarios/README.md#promises). No run lost, doubled or reordered an acknowledged one.
 
 [Release 0.3.0](#release-030) · [One machine](#one-machine) · [Beside OpenSearch](#beside-opensearch) · [Each interface](#each-interface) · [Many machines](#many-machines) ·
 [30 TB of history](#30-tb-of-history)
@@ -285,7 +285,7 @@ The machines were virtual, on shared AMD EPYC hosts, with 4 GiB of memory a core
 tunnels that use their own cores. A round trip took 0.85 ms, one connection carried 219 MB/s, and five machines sending to one 445 MB/s. Zones were
 labels, with no extra delay between them. TLS was on every port.
 
-Clusters were made with [`init`](../docs/reference/commands.md#init), and driven by [many generators](../docs/reference/scenarios.md#many-generators)
+Clusters were made with [`init`](../docs/reference/commands.md#init), and driven by [many generators](../scenarios/README.md#many-generators)
 that also read back the whole log as it was written. Heaps were fixed and touched at the start: 7 GB with ZGC for indexers, and 3 GB
 with G1 for writers, brokers, object logs and stores. Each figure is from one run.
 
