@@ -23,6 +23,20 @@ Only the chosen ones were built.
 | Removing a bad load | `DELETE /INDEX`; **a deletion that the job's stage guards** | Found on reading the first version: a slow run could have deleted the index after another had swapped the alias to it |
 | The alias moved after the file's instant | Follow each index in turn; **refuse** | The later index's log has the earlier reload's rows as ordinary writes. Moves of aliases are now dated |
 
+## Measured
+
+One run, on 5 cores of a busy machine, which the cluster, the command and a Python client shared: 8 shards on brokers, 2 writers, 1 indexer and the bundled store.
+The file had 200,000 documents of three fields. After its instant came 400,000 plain `add`s to random ids, and then a steady feed: 8 producers, together 100 `_append`s a second of 10 `add`s each.
+A request's time runs from when it was due to its acknowledgement. The stages were read from `/_log/jobs` every 0.1 s.
+
+| | Time | Feed's requests | p50 | p99 | Slowest |
+|---|---|---|---|---|---|
+| Before | 20 s | 2,000 | 4.3 ms | 19 ms | 59 ms |
+| Starting and loading the file | 10.3 s | 1,031 | 7.8 ms | 59 ms | 94 ms |
+| Repeating 443,000 writes, and the swap | 2.9 s | 289 | 5.2 ms | 58 ms | 89 ms |
+
+That is about 150,000 repeats a second, for the cheapest kind of write. Those that change text or have conditions were not timed. The stock in the new index added up to the 445,570 acknowledged `add`s.
+
 ## What it leaves
 
 - One gateway repeats every write, in rounds of 4 MiB. It cannot follow a large shop's peak.

@@ -67,6 +67,10 @@ class ReplaceTest {
         call(api, "POST", "/shop/_update/b?timeout=60s&refresh=true", "{'doc':{'price':6}}");
         assertThat(terminal.succeeds("load shop " + good + options)).doesNotContain("Loaded");
         assertThat(catalog(api)).containsEntry("b", "new 6");
+
+        assertThat(terminal.fails("load shop " + good + options + " --id-field title"))
+                .as("a file that is read otherwise does not find the earlier run's index")
+                .contains("stood for another index");
     }
 
     private Path file(String name, String... rows) throws Exception {

@@ -152,7 +152,12 @@ final class JobRun {
 
     /** Returns whether it has to be tried again. A search of the alias must find afterwards all that it could before. */
     private CompletableFuture<Boolean> swap(Follower follower) {
-        Consumer<NameChange> plan = change -> change.swapToCopy(Names.nameOf(order.source()), name);
+        Consumer<NameChange> plan = change -> {
+            if (reload != null) {
+                requireSameDeclarations(change.before());
+            }
+            change.swapToCopy(Names.nameOf(order.source()), name);
+        };
         IndexClient.HeldStep lastRound = positions -> around.loop()
                 .within(
                         LONGEST_HOLD,
@@ -172,6 +177,19 @@ final class JobRun {
             note = "the swap will be tried again: " + failure.getMessage();
             return around.loop().sleep(REST).thenApply(rested -> true);
         });
+    }
+
+    /** A reload's target has the mapping from when it was ordered, so the swap would undo a later change. */
+    private void requireSameDeclarations(ClusterState state) {
+        Mappings mappings = around.documents().access.mappings;
+        new Likeness(
+                        requireNonNull(mappings.find(state, order.source())),
+                        requireNonNull(mappings.find(state, order.target())))
+                .missedDeclaration(state)
+                .ifPresent(missed -> {
+                    throw Failure.invalid("[" + order.alias() + "] has been given " + missed + " meanwhile, which ["
+                            + name + "] lacks");
+                });
     }
 
     /** Stores that it is done, in one commit with a change of names. */

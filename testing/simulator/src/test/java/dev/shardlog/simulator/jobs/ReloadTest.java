@@ -183,6 +183,44 @@ class ReloadTest {
         assertThat(scene.awaitEnd("v2").toString()).contains("failed", "a later write to [a] does not fit");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "_mapping {'properties':{'promo':{'type':'keyword'}}}",
+                "_mapping {'dynamic':'strict'}",
+                "_settings {'analysis':{'analyzer':{'default_search':{'type':'whitespace'}}}}"
+            })
+    void aDeclarationMeanwhileIsNotUndone(String change) {
+        start(2);
+        since = scene.now();
+        load(Map.of("a", 1L));
+        String[] words = change.split(" ", 2);
+        scene.ask("PUT /shop/" + words[0], words[1]);
+        scene.ask(JOB, order("a", true));
+
+        assertThat(scene.awaitEnd("v2").toString()).contains("failed", "meanwhile, which [v2] lacks");
+        assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
+    }
+
+    @Test
+    void fieldsThatWritesMakeOrBothIndexesAreGivenStopNothing() {
+        start(2);
+        scene.ask(
+                "PUT /shop/_mapping", "{'dynamic_templates':[{'tags':{'match':'tag*','mapping':{'type':'keyword'}}}]}");
+        scene.ask("PUT /shop/_doc/dropped", "{'stock':1}");
+        since = scene.now();
+        load(Map.of("a", 1L));
+        scene.ask(
+                "POST /shop/_update/dropped",
+                "{'doc':{'tag':'x','o':{'s':'x','n':1.5,'b':true,'d':'2027-01-08','e':'2027/01/08'}}}");
+        List.of("shop", "v2")
+                .forEach(index -> scene.ask("PUT /" + index + "/_mapping", "{'properties':{'rank':{'type':'short'}}}"));
+        scene.ask(JOB, order("a", true));
+        scene.awaitDone("v2");
+
+        assertThat(catalog()).isEqualTo(Map.of("a", 1L));
+    }
+
     @Test
     void onlyTheLastLoaderEndsTheLoad() {
         start(2);

@@ -122,7 +122,7 @@ public final class LoadCommand extends CliCommand {
             return;
         }
         try (HttpApi api = cluster.connect()) {
-            new Replacement(api, index, file, since, this::warn)
+            new Replacement(api, index, file, options, since, this::warn)
                     .run(
                             (target, check) -> {
                                 index = target;

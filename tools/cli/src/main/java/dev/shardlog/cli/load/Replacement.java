@@ -41,14 +41,15 @@ final class Replacement {
     private final String loader = UUID.randomUUID().toString();
     private final Consumer<String> warnings;
 
-    /** The same file and time give the same index, so a second run finds the first's. */
-    Replacement(HttpApi api, String alias, Path file, String since, Consumer<String> warnings) throws IOException {
+    /** The same file, options and time give the same index, so a second run finds the first's. Other options may give other ids. */
+    Replacement(HttpApi api, String alias, Path file, ReadOptions options, String since, Consumer<String> warnings)
+            throws IOException {
         this.api = api;
         this.alias = alias;
         this.since = since;
         this.warnings = warnings;
         OffsetDateTime at = parse(since);
-        String digest = ResumedLoad.digest(file, at.toInstant().toString());
+        String digest = ResumedLoad.digest(file, at.toInstant() + "\n" + options);
         this.target = alias + "-" + IN_NAME.format(at) + "-" + digest.substring(0, FILE_DIGITS);
     }
 
