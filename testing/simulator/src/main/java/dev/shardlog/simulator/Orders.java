@@ -4,12 +4,18 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
+import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** What operators order: switches, waves, rollbacks and drains. */
 final class Orders {
+    /** What sound brokers take at p99 here. */
+    private static final int BROKERS_P99_MILLIS = 5;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
     private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
@@ -59,15 +65,27 @@ final class Orders {
         }
     }
 
-    /** A paused plan waits for an operator, and so would convergence. An order still on its way may pause one later. */
+    /**
+     * A paused plan waits for an operator, and so would convergence. An order still on its way may pause one later. So does a plan
+     * whose limit no backend can keep.
+     */
     void keepResuming() {
-        cluster.node("operator")
-                .every(
-                        Duration.ofSeconds(1),
-                        () -> cluster.state().plans().stream()
-                                .filter(plan -> plan.phase() == Plan.Phase.PAUSED)
-                                .forEach(plan -> cluster.node("operator")
-                                        .detach(clients.steer(plan, OrderCommand.Steer.Turn.RESUME))));
+        SimNode operator = cluster.node("operator");
+        long sinceNs = operator.nowNs();
+        operator.every(Duration.ofSeconds(1), () -> {
+            for (Plan plan : cluster.state().plans()) {
+                if (plan.phase() == Plan.Phase.PAUSED) {
+                    operator.detach(clients.steer(plan, OrderCommand.Steer.Turn.RESUME));
+                } else if (plan.isActive() && asksTheImpossible(plan) && operator.hasElapsed(sinceNs, PATIENCE)) {
+                    operator.detach(clients.steer(plan, OrderCommand.Steer.Turn.ROLL_BACK));
+                }
+            }
+        });
+    }
+
+    private static boolean asksTheImpossible(Plan plan) {
+        long limit = plan.pacing().maxP99Millis();
+        return plan.to().equals(SimCluster.BROKERS) && limit > 0 && limit <= BROKERS_P99_MILLIS;
     }
 
     private void drain() {

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -29,6 +30,10 @@ import org.junit.jupiter.api.Test;
 class SegmentErasureTest {
     private static final Mapping MAPPING = new Mapping("shop", 1, Map.of("title", Field.of(FieldType.TEXT)));
     private static final String SECRET = "The Patient Lives At 12 Quince Lane, Behind The Mill";
+
+    /** A table of tokens keeps a text in pieces. One of this length is in no file by chance. */
+    private static final int PIECE = 5;
+
     private static final int BATCH = 3000;
     private static final long PERIOD = 60_000;
 
@@ -82,7 +87,9 @@ class SegmentErasureTest {
             try (IndexInput in = disk.openInput(name, IOContext.READONCE)) {
                 byte[] bytes = new byte[(int) in.length()];
                 in.readBytes(bytes, 0, bytes.length);
-                if (new String(bytes, ISO_8859_1).contains(text)) {
+                String file = new String(bytes, ISO_8859_1);
+                if (IntStream.rangeClosed(0, Math.max(0, text.length() - PIECE))
+                        .anyMatch(from -> file.contains(text.substring(from, Math.min(text.length(), from + PIECE))))) {
                     return true;
                 }
             }

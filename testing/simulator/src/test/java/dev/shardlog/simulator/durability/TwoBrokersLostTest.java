@@ -269,7 +269,11 @@ public class TwoBrokersLostTest {
     void aWriteThatTheBucketHasACopyOfIsNotGivenUp(int listingLagSeconds) {
         SimConsumer reader = scene.clients.consumer("reader", true);
         List.of(0, 1, 2).forEach(write -> scene.call(0).await());
-        scene.runMillis(5000);
+        scene.until(
+                "a roll, and a copy of what came before",
+                () -> scene.open(0).start() == 3
+                        && !scene.cluster.bucket().keys(Keys.SPARES).isEmpty());
+        scene.runMillis(500);
         List<String> packs = scene.cluster.bucket().keys(Keys.SPARES);
         Duration lag = Duration.ofSeconds(listingLagSeconds);
         scene.cluster.bucket().setListingLag(lag, lag);
@@ -279,6 +283,9 @@ public class TwoBrokersLostTest {
                         && (message.from().equals(first) || message.from().startsWith("broker-")));
         scene.call(0).await();
         scene.until("its copy", () -> !packs.containsAll(scene.cluster.bucket().keys(Keys.SPARES)));
+        assertThat(scene.open(0).start())
+                .as("the write lies in the open segment")
+                .isEqualTo(3);
         scene.cluster.node(first).kill();
         loseTwoBrokers();
         missed.lift();
