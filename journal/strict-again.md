@@ -38,6 +38,6 @@ About 390 more seeds, which doubles the time of the seeded runs, and two more cl
 
 | Test | What it met | Now |
 |---|---|---|
-| Seed 2000000050 with `archive=off` | It ordered a switch to brokers with a p99 limit of 2 ms, and they took 4. Objects took 100, so the plan waited for an operator, as the manual says, and the trial had none | After 30 s, its operator rolls back a plan to brokers whose limit is 5 ms or less. No other plan is helped |
+| Seed 2000000050 with `archive=off` | It ordered a switch to brokers with a p99 limit of 2 ms, and they took 4. Objects took 100, so the plan waited for an operator, as the manual says, and the trial had none | After 30 s, its operator rolls back a plan to brokers whose limit is 5 ms or less, and only while health reports that wait. A model that checked the change asked for the last condition |
 | `TwoBrokersLostTest.aWriteThatTheBucketHasACopyOfIsNotGivenUp` | The segment rolled by age while the test waited for the copy. The third broker had then missed a new segment's start, and the shard rightly waited | The write follows a roll at once, and the test asserts that it lies in the open segment |
 | `SegmentErasureTest` | It looked for a whole phrase in a dictionary, and a table of tokens has only pieces | It looks for any five bytes of it, before and after the erasure. Seven, the first guess, found none |

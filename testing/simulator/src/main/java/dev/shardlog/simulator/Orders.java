@@ -4,6 +4,7 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -83,9 +84,16 @@ final class Orders {
         });
     }
 
-    private static boolean asksTheImpossible(Plan plan) {
+    private boolean asksTheImpossible(Plan plan) {
         long limit = plan.pacing().maxP99Millis();
-        return plan.to().equals(SimCluster.BROKERS) && limit > 0 && limit <= BROKERS_P99_MILLIS;
+        return plan.to().equals(SimCluster.BROKERS)
+                && limit > 0
+                && limit <= BROKERS_P99_MILLIS
+                && cluster.names(Role.COORDINATOR).stream()
+                        .filter(name -> cluster.node(name).alive())
+                        .flatMap(name -> cluster.condition(name).problems().stream())
+                        .anyMatch(problem -> problem.contains("order " + plan.order() + " tripped, since the p99 wait")
+                                && problem.endsWith("are slow or fail too"));
     }
 
     private void drain() {
