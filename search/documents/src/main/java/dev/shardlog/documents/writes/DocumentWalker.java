@@ -71,7 +71,7 @@ public final class DocumentWalker {
     private int newFields;
     private boolean ignoredLate;
 
-    /** Whether it reads a patch, and whether that has a point as an object, which is merged with the one before. */
+    /** Whether it reads a patch, and whether that has members of a point, which are merged with the one before. */
     private boolean patching;
 
     private boolean merges;
@@ -104,7 +104,7 @@ public final class DocumentWalker {
         return check(walker, document);
     }
 
-    /** @param merges whether it has a point as an object, which only the document that it makes can show to fit */
+    /** @param merges whether it has members of a point, which only the document that it makes can show to fit */
     record CheckedPatch(Map<String, Field> missing, boolean merges) {}
 
     /** The same for the values of a patch. */
@@ -234,9 +234,7 @@ public final class DocumentWalker {
                 } else if (field != null && field.type() == FieldType.COMPLETION) {
                     completions(path, field, parser);
                 } else if (patching && isPoint(field)) {
-                    merges = true;
-                    ignoredLate |= requireNonNull(field).options().late();
-                    skip(path.length(), parser);
+                    partOf(path, path, parser);
                 } else if (field != null && isPoint(field)) {
                     points(path, field, parser);
                 } else {
@@ -268,6 +266,8 @@ public final class DocumentWalker {
                     if (field.rare() != null) {
                         copy(field, parser.getString());
                     }
+                } else if (patching && isPoint(mapping.fields().get(Mapping.parentOf(path)))) {
+                    partOf(Mapping.parentOf(path), path, parser);
                 } else {
                     unmapped(path, parser);
                 }
@@ -277,6 +277,13 @@ public final class DocumentWalker {
 
     static boolean isPoint(@Nullable Field field) {
         return field != null && field.type() == FieldType.GEO_POINT;
+    }
+
+    /** Passes over what a patch merges into a point, since only the result can be judged. */
+    private void partOf(String point, String path, JsonParser parser) {
+        merges = true;
+        ignoredLate |= requireNonNull(mapping.fields().get(point)).options().late();
+        skip(path.length(), parser);
     }
 
     private void points(String path, Field field, JsonParser parser) {

@@ -171,6 +171,21 @@ class PointWritesTest {
                         .toString());
     }
 
+    /** See wrong-1520. */
+    @Test
+    void aDottedNameInASetIsAPathIntoAPoint() throws IOException {
+        OneShard shard = new OneShard();
+        declare(shard, Declaration.ofNewIndex(json("{'mappings':" + POINTS + "}")));
+        shard.apply(Write.upsert(
+                "shop", "lamp", json("{'o':{'at':{'lat':1,'lon':2}}}").toString()));
+        for (String patch :
+                List.of("{'o.at.lat':3,'new':1}", "{'o':{'at.lon':4}}", "{'o.at.lat':91}", "{'o.at.x':1}")) {
+            shard.apply(Write.set("shop", "lamp", json(patch).toString()));
+        }
+        assertThat(shard.source("lamp"))
+                .isEqualTo(json("{'o':{'at':{'lat':3,'lon':4}},'new':1}").toString());
+    }
+
     @Test
     void replicasAgreeWhetherOrNotTheyKnowOfALaterPoint() throws IOException {
         int declared = 0;

@@ -52,12 +52,16 @@ public record Origins(List<GeoPoint> points, NestedSort.Mode join, double unit, 
         if (points.isEmpty() || points.size() > MOST || mode == NestedSort.Mode.SUM) {
             throw Failure.invalid("[_geo_distance] needs 1 to " + MOST + " points, and takes no [mode] sum");
         }
-        return new Origins(
-                        points,
-                        mode,
-                        Distances.unitOf(options),
-                        Json.choice(options, "distance_type", DistanceType.ARC) == DistanceType.PLANE)
-                .columnOf(field.getKey());
+        double unit = Distances.unitOf(options);
+        boolean plane = Json.choice(options, "distance_type", DistanceType.ARC) == DistanceType.PLANE;
+        // OpenSearch leaves this sort to Lucene, which always measures along the globe.
+        boolean usual = points.size() == 1
+                && mode == NestedSort.Mode.MIN
+                && unit == 1
+                && !descending
+                && !options.has("nested")
+                && !options.has("nested_path");
+        return new Origins(points, mode, unit, plane && !usual).columnOf(field.getKey());
     }
 
     /** The one member of a geographic query or sort that is none of its options. */
