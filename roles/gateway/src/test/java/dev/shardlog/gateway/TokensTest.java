@@ -150,6 +150,20 @@ class TokensTest {
     }
 
     @Test
+    void aMirrorDoesNotLetAnOperatorRead() {
+        String operator = create("operator", Right.OPERATE);
+        assertThat(List.of(
+                        operator,
+                        create("reader", Right.OPERATE, Right.READ),
+                        create("writer", Right.OPERATE, Right.WRITE),
+                        create("shop", Right.READ, Right.WRITE)))
+                .allMatch(token -> status(token, "PUT /_cluster/mirror", "{}") == 403);
+        assertThat(status(create("all", Right.OPERATE, Right.READ, Right.WRITE), "PUT /_cluster/mirror", "{}"))
+                .isEqualTo(503);
+        assertThat(status(operator, "DELETE /_cluster/mirror", "")).isEqualTo(200);
+    }
+
+    @Test
     void anUpdateDoesNotLetAWriterRead() {
         byte[] update = "{\"doc\": {}, \"_source\": true}".getBytes(UTF_8);
         String authorization = "Bearer " + create("feed", Right.WRITE);

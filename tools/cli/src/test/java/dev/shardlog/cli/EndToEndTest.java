@@ -4,7 +4,9 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
@@ -13,6 +15,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.host.EventLoop;
 import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
@@ -20,6 +23,8 @@ import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.testkit.Minio;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
@@ -264,6 +269,7 @@ class EndToEndTest {
                 terminal.succeeds("down");
             }
 
+            enterDeletedMirror(mirror);
             String promote = "promote --bucket " + describe(mirror, there) + small;
             assertThat(standby.fails(promote + " --shards 9")).contains("has " + SHARDS + " shards");
             assertThat(standby.succeeds(promote)).contains("every write that was acknowledged before");
@@ -276,6 +282,17 @@ class EndToEndTest {
             assertThat(new Terminal(there.resolve("second")).fails(promote)).contains("its cluster has run");
         } finally {
             standby.run("down");
+        }
+    }
+
+    /** What is left of a drill once its folder is deleted. */
+    private static void enterDeletedMirror(Minio minio) {
+        CompletableFuture<Done> entered = new CompletableFuture<>();
+        try (EventLoop loop = new EventLoop("drill", Timings.DEFAULT, entered::completeExceptionally);
+                S3Bucket directory = new S3Bucket(loop, minio.config(), MirrorMarks.DIRECTORY)) {
+            loop.execute(() -> loop.when(
+                    MirrorMarks.enter(directory, "f".repeat(16)), entered::complete, entered::completeExceptionally));
+            await(entered);
         }
     }
 

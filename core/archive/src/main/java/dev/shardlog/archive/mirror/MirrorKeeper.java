@@ -93,11 +93,12 @@ public final class MirrorKeeper {
                 problem.map(words -> "the mirror waits: " + words).stream().toList());
     }
 
-    /** The same bucket is taken up where it was left, unless it has been promoted. */
+    /** The same bucket is taken up where it was left, unless it has been promoted. Its fence may have been deleted since. */
     private CompletableFuture<Mirror.Tried> tryOut(byte[] description) {
         MirrorAccess.Place place = access.placeOf(description);
         return metadata.sync()
                 .thenCompose(state -> Mirror.lastOf(state)
+                        .filter(last -> !MirrorProgress.of(state).promoted())
                         .filter(last -> !Collections.disjoint(last.addresses(), place.addresses()))
                         .map(last -> in(description, last.folder(), folder -> new MirrorMarks(loop, folder).isFenced())
                                 .thenApply(fenced -> fenced ? newFolder() : last.folder()))

@@ -39,6 +39,9 @@ public final class MirrorEndpoints {
 
     /** A service tries the bucket and encrypts its keys, so no other node ever stores them. */
     private CompletableFuture<Reply> turnOn(ApiCall call) {
+        // Whoever names the bucket gets every document, with its hidden fields.
+        Permission.READ.check(call.caller());
+        Permission.WRITE.check(call.caller());
         JsonBody.parse(call.body(), "endpoints", "region", "name", "ca", "lifecycle_checked", "keys");
         return surveyor.synced().thenCompose(state -> {
             Member keeper = Mirror.keepers(state).stream()

@@ -225,6 +225,19 @@ class MirrorTest {
     }
 
     @Test
+    void aNewOneIsBegunAlthoughTheDrillsFolderHasBeenDeleted() {
+        mirror.awaitWhole();
+        mirror.promote(SHAPE, SimCluster.BROKERS);
+        scene.until("the fence to be found", () -> mirror.progress().promoted());
+        other.keys(mirror.folder() + "/").forEach(other::lose);
+        mirror.turnOn();
+
+        write(2);
+        assertThat(mirror.progress().promoted()).isFalse();
+        assertHasEveryWrite();
+    }
+
+    @Test
     void oneThatWasTurnedOffGoesOnWhereItWas() {
         write(2);
         mirror.awaitWhole();

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -39,7 +40,7 @@ public final class FoundMirror implements AutoCloseable {
         this.bucket = place.config();
     }
 
-    /** The folder of the only mirror that no cluster has run from. Of several, an operator has to choose. */
+    /** The folder of the only mirror that can be promoted. Of several, an operator has to choose. A folder's entry outlasts it. */
     public String onlyFolder() {
         List<String> all = await(() -> folder(MirrorMarks.DIRECTORY).listAll("", "")).stream()
                 .map(Bucket.Item::key)
@@ -49,20 +50,25 @@ public final class FoundMirror implements AutoCloseable {
         }
         List<String> unused =
                 all.stream().filter(name -> !await(promotionOf(name)::hasRun)).toList();
-        if (unused.size() > 1) {
+        Map<String, MirrorMark> marked = new TreeMap<>();
+        unused.forEach(name -> await(() -> new MirrorMarks(loop, folder(name)).last())
+                .ifPresent(last -> marked.put(name, last.mark())));
+        if (marked.size() > 1) {
             throw Failure.conflict("bucket " + bucket.name() + " has several mirrors; name one with --mirror:\n"
-                    + unused.stream().map(this::describe).collect(Collectors.joining("\n")));
+                    + marked.entrySet().stream()
+                            .map(each -> describe(each.getKey(), each.getValue()))
+                            .collect(Collectors.joining("\n")));
         }
-        return unused.isEmpty() ? all.getFirst() : unused.getFirst();
+        // Any other is refused with its own reason, and one that has run has the most to say.
+        return marked.keySet().stream()
+                .findFirst()
+                .or(() -> all.stream().filter(name -> !unused.contains(name)).findFirst())
+                .orElse(all.getFirst());
     }
 
-    private String describe(String name) {
-        return "  " + name + "  "
-                + await(() -> new MirrorMarks(loop, folder(name)).last())
-                        .map(last ->
-                                "of cluster " + last.mark().state().settings().id() + ", whole as of "
-                                        + MirrorPromotion.instantOf(last.mark()))
-                        .orElse("never whole");
+    private static String describe(String name, MirrorMark mark) {
+        return "  " + name + "  of cluster " + mark.state().settings().id() + ", whole as of "
+                + MirrorPromotion.instantOf(mark);
     }
 
     /** The last mark so far. It changes nothing. */
