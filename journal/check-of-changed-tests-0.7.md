@@ -34,3 +34,28 @@ No new way to lose data, answer wrongly or split replicas was found in those aft
 | `SimulationTest` | Seed 2000000014 once failed with "a position never changes". The reader found no diagnosis; it is [wrong-1191](bugs/wrong-1191.md) |
 
 Afterwards the rest of loss-857 got its test and its row, and the resend through an alias a test.
+
+## A second check
+
+By a model that wrote none of the changes, from 40a972393 to dc81f7768. It read every change to an existing test.
+
+| Test | Verdict |
+|---|---|
+| `FirstStartTest` | **Weaker.** It looked at every writer's clock, and now at one write, so at one writer |
+| `FeedCreditTest`, floods on a very light load | **Weaker** on the rate, which is now a mean over 600 s, not 60, so a slow start could hide. None does: it passes with 60 too. Stricter on the backlog |
+| `FeedCreditTest`, starved copies | **Weaker,** by design: a stall must cause a limit after 3 s (was 2). A new case demands none after 2 s, but only where the copies' delay is 250 ms, not 1 s |
+| `ClusterClockTest`, the median | **Removed** with `SlowTime`. `OrderClock`, which replaces it, is tested only through `FieldOrderTest` |
+| `FeedCreditTest`'s other cases, `SearchTrafficTest`, `FieldOrderTest` | Stricter: lower limits, and five marks of known bugs are gone. A new one shows the rest of loss-1040 |
+| `CostTest`, `RequestsTest`, `LateRequestsTest`, `PairsDifferentialTest` | As strict, for behaviour that was changed or added on purpose |
+| The others | Signatures, names, fixtures, new cases, or the mark of a fixed bug |
+
+### One failure of `RecoverManyShardsTest`
+
+Its message was not kept, so the cause is not known. The steps of its case at the defaults ran three times on real processes, with the object-log service paused during the copy, and lost no write.
+
+| What could fail | Evidence |
+|---|---|
+| The fixture excuses one refusal of an append, but the 1 s deadline has a second, `the node was too busy to read the request in time` | The likeliest. A new writer that was paused for 1.1 or 2.2 s gave it for half a second, up to 147 times in a row. Resends then succeeded |
+| `up` gives up after 5 minutes | After the recovery it took 55, 68 and 118 s on four shared cores |
+| The fixture trusts the copy's lag even while that is marked as unsure. A service that sees itself judged down counts from 0 again, so the disks could go before the bucket has the writes | Only read: no pause caused it. Health's `recoverable_age_millis` heeds the mark |
+| The guard rolls the switch back on starved cores, or a refresh, a status or a read gets one 503 | Only read |

@@ -10,6 +10,8 @@ Forty minutes of a busy partition are tens of millions of writes, for a few mill
 | Compare with the log's tails | Would also cover gaps shorter than a snapshot's period of 5 minutes. But if all copies were paused, each would close for a peer that is no better. A snapshot proves that someone is ahead |
 | Try once for each new snapshot | Built first. With no lender and no bucket, the copy gave way every few seconds and never caught up (`oldFilesSurviveALenderThatFails`). It now tries once until it takes searches again |
 
+On real processes a tester, a model, paused a copy for 113,000 writes, twice with a peer in its zone and twice without. Each time it gave way, health was green within 5 s, no answer was wrong, and the replicas ended equal.
+
 ## During a reload
 
 The first run of `cold-indexer.json` on real processes failed for another reason. A copy that was catching up slowed no feed, so a reload took all of the other copy's speed, and the two are equally fast: it never gained.

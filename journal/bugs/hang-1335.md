@@ -12,4 +12,4 @@ It still goes through the gate, since it may be an old disk from that moment, wh
 
 A mark without the ticket would not do: a wiped member starts as a spare, and could store it too.
 
-**Test.** `SeatingTest.bothNewMembersMayRestartAsTheyGetTheirSeats`. It failed before. `twoNewMembersThatHaveVotedAndLostTheirFilesAreWaitedFor` holds the other side. The fix was not run on real processes.
+**Test.** `SeatingTest.bothNewMembersMayRestartAsTheyGetTheirSeats`. It failed before. `twoNewMembersThatHaveVotedAndLostTheirFilesAreWaitedFor` holds the other side. On real processes a tester, a model, killed both as the first began to store its state. In three runs of three the cluster was green again by itself.

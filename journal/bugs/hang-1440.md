@@ -11,6 +11,6 @@ In simulation it was fresh after 3 s, where it was still 5 s behind after 30 s.
 
 **Wrong guesses.** That workers idle because only the loop hands them searches: on that partition's other copies they waited for a core instead. And that the window closed for delay on the wire: it heeds only the copies' own queues.
 
-**What it does not mend.** That partition needed about 10 cores for all searches and had about 8. Nothing moves a partition's copies off starved hosts. The fix was not run on machines.
+**What it does not mend.** That partition needed about 10 cores for all searches and had about 8. Nothing moves a partition's copies off starved hosts. The fix was not run on machines. On real processes a tester, a model, starved both copies' inverting until they were 10 s behind, and freed the second: it was fresh within about 2 s, and the replicas ended equal.
 
 **Test.** `FollowingTest.aSoundCopyThatOnlyItsSlowLeaderKeepsBehindTakesOver`, which failed before.

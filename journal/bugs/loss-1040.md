@@ -43,6 +43,6 @@ It left the seconds after a step, and a lead that only a shard's log knew after 
 Only that ceiling, or having B wait for A, could tell. It matters if A's write is unapplied and the two disagree on a new field. By reading, a writer that misses the news of a jump is also behind for up to 2 s.
 
 **Tests.** In `FieldOrderTest`, `alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` failed before this fix.
-`alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart` shows what is left. The second time has run in simulation, and on real processes only with right clocks.
+`alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart` shows what is left. On real processes a tester, a model, stepped every clock back and forward amid 420 such pairs, with a paused indexer, a takeover and a full restart. None was rejected. What is left was not tried.
 
 **On real processes,** a tester (a model) found that with the slow time one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). With that fix, a wrong host that started first left none, also with three members or after a full stop. A clock that goes wrong in a running cluster was only read.
