@@ -37,7 +37,7 @@ Afterwards the rest of loss-857 got its test and its row, and the resend through
 
 ## A second check
 
-By a model that wrote none of the changes, from 40a972393 to dc81f7768. It read every change to an existing test.
+By a model that wrote none of the changes, from 40a972393 to 609d39614. It read every change to an existing test, but for lines added to `PointWritesTest` and `places.txt`.
 
 | Test | Verdict |
 |---|---|
@@ -46,6 +46,7 @@ By a model that wrote none of the changes, from 40a972393 to dc81f7768. It read 
 | `FeedCreditTest`, starved copies | **Weaker,** by design: a stall must cause a limit after 3 s (was 2). A new case demands none after 2 s, but only where the copies' delay is 250 ms, not 1 s |
 | `ClusterClockTest`, the median | **Removed** with `SlowTime`. `OrderClock`, which replaces it, is tested only through `FieldOrderTest` |
 | `FeedCreditTest`'s other cases, `SearchTrafficTest`, `FieldOrderTest` | Stricter: lower limits, and five marks of known bugs are gone. A new one shows the rest of loss-1040 |
+| `SegmentErasureTest`, `TwoBrokersLostTest` | As strict. The first now finds any five characters of an erased text. The second waits for its situation instead of 5 s, and asserts it |
 | `CostTest`, `RequestsTest`, `LateRequestsTest`, `PairsDifferentialTest` | As strict, for behaviour that was changed or added on purpose |
 | The others | Signatures, names, fixtures, new cases, or the mark of a fixed bug |
 
