@@ -1,6 +1,6 @@
 # wrong-1501: a reload undid a change of the mapping
 
-**Fixed** before any release. **Found by** a model as tester, by reading, and shown on real processes.
+**Narrowed** before any release. **Found by** a model as tester, by reading, and shown on real processes.
 
 **How it showed.** `PUT /ALIAS/_mapping` declared a `keyword` between an interrupted `load --replace` and its repetition. After the swap the field was dynamic `text`, and nothing said so.
 
@@ -10,4 +10,4 @@
 
 **Test.** `ReloadTest.aDeclarationMeanwhileIsNotUndone`. The test after it shows that fields which writes make fail nothing.
 
-**Left.** The metadata does not say whether a field was declared. So one that a write could have made, such as a plain `date`, or one of a type that a dynamic template gives, is still lost. So is a change that overlaps the swap.
+**Left.** The metadata does not say whether a field was declared. So one that a write could have made, such as a plain `date`, or one of a type that a dynamic template gives, is still lost. So is a change that overlaps the swap. `ReloadTest.norIsOneThatAWriteCouldHaveMade` is expected to fail. Left to try: declare the missing fields in the new index before the swap.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.simulator.Http;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -200,6 +201,21 @@ class ReloadTest {
 
         assertThat(scene.awaitEnd("v2").toString()).contains("failed", "meanwhile, which [v2] lacks");
         assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-1501", failsWith = "what the alias maps")
+    void norIsOneThatAWriteCouldHaveMade() {
+        start(2);
+        since = scene.now();
+        load(Map.of("a", 1L));
+        scene.ask("PUT /shop/_mapping", "{'properties':{'ships':{'type':'date'}}}");
+        scene.ask(JOB, order("a", true));
+        scene.awaitEnd("v2");
+
+        assertThat(scene.ask("GET /shop/_mapping", "").toString())
+                .as("what the alias maps")
+                .contains("ships");
     }
 
     @Test
