@@ -189,8 +189,33 @@ The last machine was starved, so **its two runs do not rule out that the product
 **What stands in the way:**
 
 - **The shared disk.** In its quiet periods `storefront-half.json` is near its limits: acknowledgements take 25 to 40 ms at p99, and queries 18 to 40. Two or three times a run the disk's queue rises from about 6 to over 15, a witness's sync from 3 ms to 20 or more, and acknowledgements to 200 to 500.
-  Steady write-back ended the one great flush, but the disk now takes 330 to 450 MB/s where it took 230 to 290. **The acknowledgements' p99 got worse,** from about 80 ms to 170 to 300. Deleting in steps did not cure it. We suspect snapshots, and did not show it.
+  Steady write-back ended the one great flush, but the disk now takes 330 to 450 MB/s where it took 230 to 290. **The acknowledgements' p99 got worse,** from about 80 ms to 170 to 300. Deleting in steps did not cure it. We suspected snapshots, [wrongly](#who-writes-in-the-bursts).
 - **The first searches.** `shop-day.json` spends 4 to 7 s loading postings (1.4 cores), facets' terms (1.1), peaks (0.3) and derived structures (0.9), beside merges left from the preload (1.6). Nothing builds those before a search asks.
 - **The cores.** Searching takes 4.2, applying 2.3, indexers' loops 1.8, writers' loops 1.75, gateways 1.7, inverting and merging 1.5, and the generator 3.5 more. Runs that the host starved for 396 s or more all collapsed.
 
 Other collectors were not tried again, and the generator was not made cheaper but for its client.
+
+## Who writes in the bursts
+
+These runs of `storefront-half.json` sampled every thread's bytes each second, and what it waited for the disk in. "Short" is its first 50 s with no switch. **No change came of them.**
+
+| One run each | Starved, s | Worst shard there, back | Ack p99 | Price p99 | Worst second's write shows | Query p99 | Failed, % | Paced |
+|---|---|---|---|---|---|---|---|---|
+| — `679dfc53` | 168 | 247, 213 | 312 | 106 | 1,274 | 122 | 0 | 0 |
+| Segments rest after a slow sync | 259 | 676, 372 | 203 | 192 | 2,824 | 910 | 0.88 | 0 |
+| — Short, and regrouping reads backwards | 74 | | 145 | 246 | 750 | 113 | 0 | 0 |
+| Short, unchanged | 13 | | 207 | 290 | 836 | 92 | 0 | 0 |
+| Short, and prefetching reads backwards too | 887 | | 903 | 3,166 | 3,455 | Infinite | 19 | 33,213 |
+| Short, with no regrouping | 662 | | 72 | 508 | 1,449 | 160 | 0 | 0 |
+| Short, both backwards, and regrouping rests four times as long | 609 | | 341 | 2,380 | 3,174 | Infinite | 13 | 604 |
+
+The first run shows no regression after `5cc28756`. In its 100 s, brokers' journals wrote 11.6 GB, merges 6.2, copies of merged segments 6.1, regrouping 5.7, the store 7.0, and fresh segments with their copies 4.4.
+
+A burst lasts 10 to 20 s, and the next begins about 35 to 45 s after its start. **The disk then takes fewer bytes and not more:** about 300 MB/s with a queue of 20 to 30, against up to 680 with a queue under 10. No thread stood out in those seconds.
+
+| Guess | What came of it |
+|---|---|
+| Snapshots | Wrong. In the least starved run the store wrote 90 to 270 MB/s of large objects for 15 s, and acknowledgements took 23 to 38 ms. In the burst that followed it wrote under 100, and they took 65 to 330 |
+| Segments' syncs crowd the others out | Resting left the bursts as they were |
+| Regrouping's reads, with the 8 MiB that the kernel reads ahead. Reading backwards would avoid those | Wrong. Its thread had read nothing before second 48 of any short run, and each had bursts |
+| The prefetcher's reads | They are about 50 MB/s in and out of bursts. Reading backwards left the bursts, in two starved runs |
