@@ -41,3 +41,14 @@ About 390 more seeds, which doubles the time of the seeded runs, and two more cl
 | Seed 2000000050 with `archive=off` | It ordered a switch to brokers with a p99 limit of 2 ms, and they took 4. Objects took 100, so the plan waited for an operator, as the manual says, and the trial had none | After 30 s, its operator rolls back a plan to brokers whose limit is 5 ms or less, and only while health reports that wait. A model that checked the change asked for the last condition |
 | `TwoBrokersLostTest.aWriteThatTheBucketHasACopyOfIsNotGivenUp` | The segment rolled by age while the test waited for the copy. The third broker had then missed a new segment's start, and the shard rightly waited | The write follows a roll at once, and the test asserts that it lies in the open segment |
 | `SegmentErasureTest` | It looked for a whole phrase in a dictionary, and a table of tokens has only pieces | It looks for any five bytes of it, before and after the erasure. Seven, the first guess, found none |
+
+## A failure that left no message
+
+One case of `RecoverManyShardsTest` failed once in a full run, and the end of the log did not have its reason. CI now prints failures last. **The cause is not proved.**
+Twelve runs of its cases on three starved cores passed, about half with nodes paused at random. A probe beside a full run saw no sync take 0.5 s, and a load average of 280 on 32 cores. Three guesses were acted on:
+
+| Guess | Change |
+|---|---|
+| The likeliest: a writer that has stood still for over 1 s refuses an append as too late to read. A tester got that in 4 of 6 pauses. The fixture excused the same deadline only when it passed later | It excuses both wordings, for the same 20 attempts, which are now 0.2 s apart. **That is looser** |
+| The fixture took an unsure lag of the brokers' copy for a sure one, and might wipe disks too early | It waits until the lag is sure |
+| `down` returned while a dying node still had its HTTP port | It waits for every port |

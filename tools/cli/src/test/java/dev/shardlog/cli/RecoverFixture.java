@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +36,11 @@ abstract class RecoverFixture {
     private static final int PORT = Ports.block();
     private static final int MOST_ATTEMPTS = 20;
     private static final Duration POLL = Duration.ofMillis(200);
+
+    /** The deadline has passed while a shard was waited for, or before the request was read. */
+    private static final Set<String> LATE = Set.of(
+            "a shard has not acknowledged the request in time", "the node was too busy to read the request in time");
+
     static final String SMALL = "--shards 1 --metadata 1 --writers 1 --object-stores 1";
 
     @TempDir
@@ -96,7 +103,9 @@ abstract class RecoverFixture {
 
     private long lagMillis() {
         return await(api.status()).nodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.figures().get(Condition.LOG_ARCHIVE_LAG_MILLIS)))
+                .flatMap(node -> node.figures().containsKey(Condition.LOG_ARCHIVE_LAG_MILLIS + Condition.UNSURE)
+                        ? Stream.of(Long.MAX_VALUE)
+                        : Stream.ofNullable(node.figures().get(Condition.LOG_ARCHIVE_LAG_MILLIS)))
                 .max(Long::compare)
                 .orElse(Long.MAX_VALUE);
     }
@@ -176,10 +185,10 @@ abstract class RecoverFixture {
             try {
                 return append(producer, sequence, ids);
             } catch (Failure failure) {
-                if (!failure.getMessage().equals("a shard has not acknowledged the request in time")
-                        || attempt == MOST_ATTEMPTS) {
+                if (!LATE.contains(failure.getMessage()) || attempt == MOST_ATTEMPTS) {
                     throw new AssertionError("attempt " + attempt + " at " + ids.getFirst() + " failed", failure);
                 }
+                LockSupport.parkNanos(POLL.toNanos());
             }
         }
     }
