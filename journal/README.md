@@ -221,6 +221,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of the changed tests of 0.7.0](check-of-changed-tests-0.7.md) | The outside judge of deletions and `PacerTest` are weaker |
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
 | [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
+| [A check of the write path of 0.7.0](check-of-the-write-path-0.7.md) | Elections, power losses, an upgrade and switches on real processes: nothing lost, and some late answers on full cores |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs
