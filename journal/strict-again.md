@@ -20,7 +20,7 @@ Real processes ran on a machine of 32 cores at a load of 100 to 225, once or twi
 ## Two that are not as they were
 
 **The append to 256 shards.** With no resend it failed in one of two cases on three crowded cores: "a shard has not acknowledged the request in time". A node that has just started is promised to give that refusal after 1 s.
-So the test now excuses that message alone, for up to 20 attempts. Its later runs needed no resend. `FirstAttemptsTest` sends such a load in simulated time, before and after `recover`, and excuses nothing.
+So the test now excuses that message, and since then [one more](#a-failure-that-left-no-message), for up to 20 attempts. Its later runs needed no resend. `FirstAttemptsTest` sends such a load in simulated time, before and after `recover`, and excuses nothing.
 
 **The split after a death.** The old test demanded that the split wait for the dead indexer. It still fails: the death is noticed first, so the plan leaves that indexer out, and the split ends in 10 s.
 The same order of events is back at two timings, which gave one outcome each. A plan with the dead indexer gets the old checks. One without it must end as planned, and pass the same audit. A third case forces the latter.
@@ -49,6 +49,6 @@ Twelve runs of its cases on three starved cores passed, about half with nodes pa
 
 | Guess | Change |
 |---|---|
-| The likeliest: a writer that has stood still for over 1 s refuses an append as too late to read. A tester got that in 4 of 6 pauses. The fixture excused the same deadline only when it passed later | It excuses both wordings, for the same 20 attempts, which are now 0.2 s apart. **That is looser** |
+| The likeliest: a writer that has stood still for over 1 s refuses an append as too late to read. A tester got that in 4 of 6 pauses. The fixture excused the same deadline only when it passed later | Five of the 20 attempts may get that refusal, each with a pause of 0.2 s. **That is looser.** A model that checked the change asked for the five |
 | The fixture took an unsure lag of the brokers' copy for a sure one, and might wipe disks too early | It waits until the lag is sure |
 | `down` returned while a dying node still had its HTTP port | It waits for every port |

@@ -140,9 +140,9 @@ final class MirrorTrial {
         return result;
     }
 
-    /** A long run has hundreds of segments, and a drain waits for a listing of each. It has time for as long as it gets on. */
+    /** A long run has hundreds of segments, and a drain waits for a listing of each. It has time while it takes four in 30 s, half its usual pace. */
     private void awaitLongDrain() {
-        for (long before = Long.MAX_VALUE, left = undrained(); left > 0 && left < before; left = undrained()) {
+        for (long before = Long.MAX_VALUE, left = undrained(); left > 0 && left <= before - 4; left = undrained()) {
             before = left;
             world.runFor(Duration.ofSeconds(30));
         }

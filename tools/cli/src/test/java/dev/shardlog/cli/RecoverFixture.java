@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -36,11 +35,7 @@ abstract class RecoverFixture {
     private static final int PORT = Ports.block();
     private static final int MOST_ATTEMPTS = 20;
     private static final Duration POLL = Duration.ofMillis(200);
-
-    /** The deadline has passed while a shard was waited for, or before the request was read. */
-    private static final Set<String> LATE = Set.of(
-            "a shard has not acknowledged the request in time", "the node was too busy to read the request in time");
-
+    private static final int MOST_UNREAD = 5;
     static final String SMALL = "--shards 1 --metadata 1 --writers 1 --object-stores 1";
 
     @TempDir
@@ -178,17 +173,25 @@ abstract class RecoverFixture {
 
     /**
      * A node that has just started must refuse an append after 1 s, and on busy cores one for every shard is more work than that.
-     * Only that refusal is excused. The simulator's {@code FirstAttemptsTest} excuses none.
+     * Only that deadline is excused, and a few times its passing before the request was read. The simulator's {@code FirstAttemptsTest} excuses none.
      */
     private JsonNode appendPastDeadlines(String producer, long sequence, List<String> ids) {
+        int unread = 0;
         for (int attempt = 1; ; attempt++) {
             try {
                 return append(producer, sequence, ids);
             } catch (Failure failure) {
-                if (!LATE.contains(failure.getMessage()) || attempt == MOST_ATTEMPTS) {
+                boolean isUnread = failure.getMessage().equals("the node was too busy to read the request in time");
+                boolean isExcused = isUnread
+                        ? ++unread <= MOST_UNREAD
+                        : failure.getMessage().equals("a shard has not acknowledged the request in time");
+                if (!isExcused || attempt == MOST_ATTEMPTS) {
                     throw new AssertionError("attempt " + attempt + " at " + ids.getFirst() + " failed", failure);
                 }
-                LockSupport.parkNanos(POLL.toNanos());
+                System.out.println("excused: " + failure.getMessage());
+                if (isUnread) {
+                    LockSupport.parkNanos(POLL.toNanos());
+                }
             }
         }
     }
