@@ -189,7 +189,7 @@ The last machine was starved, so **its two runs do not rule out that the product
 **What stands in the way:**
 
 - **The shared disk.** In its quiet periods `storefront-half.json` is near its limits: acknowledgements take 25 to 40 ms at p99, and queries 18 to 40. Two or three times a run the disk's queue rises from about 6 to over 15, a witness's sync from 3 ms to 20 or more, and acknowledgements to 200 to 500.
-  Steady write-back ended the one great flush, but the disk now takes 330 to 450 MB/s where it took 230 to 290. **The acknowledgements' p99 got worse,** from about 80 ms to 170 to 300. Deleting in steps did not cure it. We suspected snapshots, [wrongly](#who-writes-in-the-bursts).
+  Steady write-back ended the one great flush, but the disk now takes 330 to 450 MB/s where it took 230 to 290. The acknowledgements' p99 went from about 80 ms to 170 to 300. Deleting in steps did not cure it. We suspected snapshots, [wrongly](#who-writes-in-the-bursts).
 - **The first searches.** `shop-day.json` spends 4 to 7 s loading postings (1.4 cores), facets' terms (1.1), peaks (0.3) and derived structures (0.9), beside merges left from the preload (1.6). Nothing builds those before a search asks.
 - **The cores.** Searching takes 4.2, applying 2.3, indexers' loops 1.8, writers' loops 1.75, gateways 1.7, inverting and merging 1.5, and the generator 3.5 more. Runs that the host starved for 396 s or more all collapsed.
 
@@ -219,3 +219,27 @@ A burst lasts 10 to 20 s, and the next begins about 35 to 45 s after its start. 
 | Segments' syncs crowd the others out | Resting left the bursts as they were |
 | Regrouping's reads, with the 8 MiB that the kernel reads ahead. Reading backwards would avoid those | Wrong. Its thread had read nothing before second 48 of any short run, and each had bursts |
 | The prefetcher's reads | They are about 50 MB/s in and out of bursts. Reading backwards left the bursts, in two starved runs |
+
+**The disk has such bursts with no product at all.** In one run of 95 s, six processes each appended an even 60 MB/s, in direct writes of 512 KiB with a sync after each. They read and deleted nothing. A seventh synced 4 KiB every 2 ms.
+
+| Seconds | 0 to 41 | 42 to 50 | 51 to 76 | 77 to 86 | 87 to 94 |
+|---|---|---|---|---|---|
+| That sync's median in each second, ms | 0.2 to 0.4 | **1.4 to 7.0** | 0.2 to 0.6 | **3.5 to 7.2** | 0.4 |
+| Its p99 | 2.1 to 3.7 | **10 to 13** | 2.0 to 9.9 | **10 to 21** | 2.3 to 3.1 |
+
+The period fits a host that writes back its own cache of the virtual disk every 30 s, which cannot be seen from inside. If so, fewer bytes would shorten the bursts, and pacing would not. `shop-day.json` mostly writes about 100 MB/s, and its last run had none after its first seconds.
+**So the acknowledgements' p99 from 20 to 44 s depends on where a burst falls,** and the earlier comparison of 80 ms with 170 to 300 does not show that steady write-back made it worse. A real disk was not tried.
+
+## Where it stands, at bfc0849b
+
+These ran in this order on one machine, with trained profiles and with no older build between them. **None passed every check;** misses are bold. None broke a promise, paced an entry or moved a shard unordered, and the generator kept time.
+
+| | Starved, s | Worst shard there, back | Ack p99 | Price p99 | Worst second's write shows | Query p99 | Failed, % | Cores |
+|---|---|---|---|---|---|---|---|---|
+| Limit | | 250 | 25 | 50 | 1,000 | 50; 80 | 0 | 12, which is no check |
+| `storefront-half.json` | 21 | **272,** 210 | **41** | **112** | **1,552** | **203** | 0 | 20.2 |
+| `shop-day.json` | 9 | 235, 207 | **33** | 49 | **3,127** | **386** | 0 | 17.8 |
+| `storefront-half.json` | 12 | **829, 256** | **156** | **88** | **2,478** | **520** | **0.44** | 19.5 |
+| `storefront-half.json` | 8 | 222, 220 | **32** | **51** | 758 | **73** | 0 | 19.2 |
+
+The worst run's burst lasted into its first switch, where its queries failed. Between bursts acknowledgements still take about 30 ms or more, so **a steady disk alone would not meet 25.** `shop-day.json` misses its query and visibility limits in its first 5 s.

@@ -43,6 +43,6 @@ A large merge, a download and a large checkpoint now wait for the disk, once for
 ## What is left
 
 **The bursts did not end.** With all of this, the scenario's disk took 330 to 450 MB/s, where it had taken 230 to 290 and one flush. Whenever its queue passed about 15, acknowledgements took 300 to 500 ms.
-Their p99 from 20 to 44 s was 298 ms, against 81 for the earlier code in turn, whose flush comes after that stretch. So one collapse was traded for several bursts.
+Their p99 from 20 to 44 s was 298 ms, against 81 for the earlier code in turn, whose flush comes after that stretch. We took it that one collapse had been traded for several bursts, but the disk has those under plain appends too.
 
 The threads that were busy then suggest uploads of snapshots to the bundled store, which shares the disk. [Sampling each thread refuted that](peak-budget.md#who-writes-in-the-bursts), and resting between syncs left the bursts as they were.
