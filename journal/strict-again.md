@@ -52,3 +52,8 @@ Twelve runs of its cases on three starved cores passed, about half with nodes pa
 | The likeliest: a writer that has stood still for over 1 s refuses an append as too late to read. A tester got that in 4 of 6 pauses. The fixture excused the same deadline only when it passed later | Five of the 20 attempts may get that refusal, each with a pause of 0.2 s. **That is looser.** A model that checked the change asked for the five |
 | The fixture took an unsure lag of the brokers' copy for a sure one, and might wipe disks too early | It waits until the lag is sure |
 | `down` returned while a dying node still had its HTTP port | It waits for every port |
+
+## A fault that found no victim
+
+`RunTest` failed once in a full run, with every promise about data kept. To pick a shard's broker, `bench` read the metadata once, with 2 s to wait, and on full cores got no answer. So two faults were never applied.
+It now insists on that read, and a fault that needs a saved disk waits for the copy. The test is unchanged.

@@ -93,7 +93,11 @@ public final class Faults {
         double fromS = stage.clock().nowS();
         // A partition has two sides, and each drops what it would send.
         List<BenchNode> involved = fault instanceof Event.Partition ? nodes.all() : victims;
-        each(fault, involved, plan.begin());
+        try {
+            each(fault, involved, plan.begin());
+        } finally {
+            picker.share(fault, victims);
+        }
         stage.clock().sleepUntil(fromS + fault.forS());
         double toS = stage.clock().nowS();
         each(fault, involved, plan.end());

@@ -52,12 +52,19 @@ final class Picker {
             if (chosen.isEmpty()) {
                 throw Failure.invalid("no " + fault.role() + " fits the pick " + fault.pick());
             }
-            pickedBy(fault.id()).complete(chosen);
+            if (!(fault instanceof Event.SaveDisk)) {
+                share(fault, chosen);
+            }
             return chosen;
         } catch (Failure nobody) {
             pickedBy(fault.id()).completeExceptionally(nobody);
             throw nobody;
         }
+    }
+
+    /** Lets the faults go on that pick the same. Those that follow the saving of a disk must wait for the copy. */
+    void share(Event.Fault fault, List<BenchNode> chosen) {
+        pickedBy(fault.id()).complete(chosen);
     }
 
     /** The other side of a partition. */
@@ -121,8 +128,8 @@ final class Picker {
     private Set<String> serving(int number) throws InterruptedException {
         Address leader = leader().addresses().getFirst();
         Transfers.Source source = request -> nodes.control().ask(leader, request, ASK_LIMIT.multipliedBy(4));
-        ClusterState state =
-                Calls.await(StatePieces.fetch(source, 0, Release.CURRENT)).state();
+        ClusterState state = Calls.insist(() -> StatePieces.fetch(source, 0, Release.CURRENT))
+                .state();
         Shard shard = state.shard(number);
         Set<String> names = new HashSet<>(state.layout().replicasOf(number));
         names.add(shard.owner());
