@@ -38,3 +38,8 @@ Each JVM again starts one cluster at a time, as it always had.
 In two runs, `StorefrontsTest` and then `StockClientsTest` had a bulk request fail. Beside 130 busy processes, three runs of the second passed, so load alone was a wrong guess.
 The second failure came while four classes restarted clusters whose nodes each have a session. Linux shares the cores evenly among sessions, so all other tests together got about one node's share.
 The runner no longer runs stock clients beside such classes. The tests themselves are unchanged. **That cause is not confirmed:** one run beside 30 busy sessions passed too. Both tests now print the failed items.
+
+## Fewer clusters at once
+
+On a slower host a full run took 22 minutes, with a load average of 280 on 32 cores. In two of three full runs there or on a like host, one test of a real cluster failed, and one of those for a timeout alone.
+A module now runs one JVM for eight cores, where it was five. Simulations take the cores that this frees. Its effect on the failures and on the time is not measured.

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class TestRun {
     /** A module's classes tend to need the same things, such as a whole cluster each, so only some run at once. */
-    private static final int CORES_PER_JVM_OF_A_MODULE = 5;
+    private static final int CORES_PER_JVM_OF_A_MODULE = 8;
 
     private final int cores;
     private final List<String> excludedTags;
