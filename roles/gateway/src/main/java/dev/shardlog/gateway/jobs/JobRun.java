@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.LaterFields;
 import dev.shardlog.documents.mapping.Likeness;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -154,7 +155,7 @@ final class JobRun {
     private CompletableFuture<Boolean> swap(Follower follower) {
         Consumer<NameChange> plan = change -> {
             if (reload != null) {
-                requireSameDeclarations(change.before());
+                change.include(laterFields(change.before()).carryOver());
             }
             change.swapToCopy(Names.nameOf(order.source()), name);
         };
@@ -179,17 +180,13 @@ final class JobRun {
         });
     }
 
-    /** A reload's target has the mapping from when it was ordered, so the swap would undo a later change. */
-    private void requireSameDeclarations(ClusterState state) {
+    /** A reload's target has the mapping from when it was ordered, so the swap alone would undo a later change. */
+    private LaterFields laterFields(ClusterState state) {
         Mappings mappings = around.documents().access.mappings;
-        new Likeness(
-                        requireNonNull(mappings.find(state, order.source())),
-                        requireNonNull(mappings.find(state, order.target())))
-                .missedDeclaration(state)
-                .ifPresent(missed -> {
-                    throw Failure.invalid("[" + order.alias() + "] has been given " + missed + " meanwhile, which ["
-                            + name + "] lacks");
-                });
+        return new LaterFields(
+                state,
+                requireNonNull(mappings.find(state, order.source())),
+                requireNonNull(mappings.find(state, order.target())));
     }
 
     /** Stores that it is done, in one commit with a change of names. */

@@ -8,7 +8,6 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.RankFeature;
 import dev.shardlog.documents.values.Values;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -68,16 +67,6 @@ public record Field(
                     .put("type", "date")
                     .put("ignore_malformed", true)
                     .set("meta", Json.object().put("load_ignores", "empty strings")));
-
-    /** What values get where no template applies. */
-    static final List<Field> GUESSES = List.of(
-            DYNAMIC_TEXT,
-            DYNAMIC_LONG,
-            DYNAMIC_DOUBLE,
-            DYNAMIC_SLASHED_DATE,
-            of(FieldType.DATE),
-            of(FieldType.BOOLEAN),
-            of(FieldType.OBJECT));
 
     public Field {
         analyzer = OLD_ENGLISH.equals(analyzer) ? "english" : analyzer;

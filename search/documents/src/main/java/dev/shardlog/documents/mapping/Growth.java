@@ -115,7 +115,8 @@ public final class Growth {
             writeHeader();
         }
 
-        private void writeHeader() {
+        /** By itself, this only makes every other change of the mapping conflict that is planned on the same state. */
+        void writeHeader() {
             expected.put(Mappings.INDEXES + mapping.index(), mapping.version());
             writes.put(Mappings.INDEXES + mapping.index(), header.encode());
         }

@@ -1,11 +1,8 @@
 package dev.shardlog.documents.mapping;
 
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.values.FieldType;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Compares the mapping of a copy's index with the original's. */
 public record Likeness(Mapping original, Mapping copy) {
@@ -14,30 +11,6 @@ public record Likeness(Mapping original, Mapping copy) {
         return original.analysisOf(Field.DYNAMIC_TEXT).equals(copy.analysisOf(Field.DYNAMIC_TEXT))
                 && areAlike(original.fields(), copy.fields())
                 && areNewFieldsAlike();
-    }
-
-    /** Names something that the original was given after the copy was made, and the copy lacks. A field that a write may have made does not count. */
-    public Optional<String> missedDeclaration(ClusterState state) {
-        Predicate<String> isLater = path ->
-                Mappings.existed(state, copy.index(), state.versionOf(Mappings.fieldPrefix(original.index()) + path));
-        IndexDefinition wanted = original.definition();
-        if (isLater.test("")
-                && !(wanted.settings().equals(copy.definition().settings())
-                        && wanted.options().equals(copy.definition().options()))) {
-            return Optional.of("other settings or options");
-        }
-        return original.fields().entrySet().stream()
-                .filter(field -> isLater.test(field.getKey()) && isMissed(field.getKey(), field.getValue()))
-                .map(field -> "the field [" + field.getKey() + "]")
-                .sorted()
-                .findFirst();
-    }
-
-    private boolean isMissed(String path, Field field) {
-        Field own = copy.fields().get(path);
-        return !Field.GUESSES.contains(field)
-                && original.definition().templateFields().noneMatch(made -> made.type() == field.type())
-                && (own == null || !own.satisfies(field) || !Objects.equals(own.analyzer(), field.analyzer()));
     }
 
     private boolean areAlike(Map<String, Field> theirs, Map<String, Field> own) {

@@ -4,14 +4,15 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.simulator.Http;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -187,7 +188,9 @@ class ReloadTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "_mapping {'properties':{'promo':{'type':'keyword'}}}",
+                "_mapping {'properties':{'from':{'type':'keyword'}}}",
+                "_mapping {'properties':{'from':{'type':'date'}}}",
+                "_mapping {'properties':{'sizes':{'type':'nested'}}}",
                 "_mapping {'dynamic':'strict'}",
                 "_settings {'analysis':{'analyzer':{'default_search':{'type':'whitespace'}}}}"
             })
@@ -203,19 +206,53 @@ class ReloadTest {
         assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
     }
 
-    @Test
-    @KnownBug(id = "wrong-1501", failsWith = "what the alias maps")
-    void norIsOneThatAWriteCouldHaveMade() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'date'}",
+                "{'type':'keyword'}",
+                "{'properties':{'on':{'type':'boolean'},'to':{'type':'text','analyzer':'english'}}}"
+            })
+    void aFieldThatIsDeclaredMeanwhileGoesToTheNewIndex(String field) {
         start(2);
         since = scene.now();
         load(Map.of("a", 1L));
-        scene.ask("PUT /shop/_mapping", "{'properties':{'ships':{'type':'date'}}}");
+        scene.ask("PUT /shop/_mapping", "{'properties':{'ships':" + field + "}}");
         scene.ask(JOB, order("a", true));
-        scene.awaitEnd("v2");
+        scene.awaitDone("v2");
 
-        assertThat(scene.ask("GET /shop/_mapping", "").toString())
-                .as("what the alias maps")
-                .contains("ships");
+        assertThat(shipsIn("v2").toString()).isEqualTo(field.replace('\'', '"'));
+        assertThat(catalog()).isEqualTo(Map.of("a", 1L));
+    }
+
+    private JsonNode shipsIn(String index) {
+        return scene.ask("GET /" + index + "/_mapping", "").at("/" + index + "/mappings/properties/ships");
+    }
+
+    @Test
+    void soDoesOneWhoseCommitTheSwapOvertakes() {
+        start(2);
+        since = scene.now();
+        load(Map.of("a", 1L));
+        Wires.Rule slow = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.toString().contains("fields/v1/ships"));
+        CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
+        scene.http.sendTo(
+                "indexer-2",
+                "PUT /shop/_mapping",
+                "{\"properties\":{\"ships\":{\"type\":\"keyword\"}}}",
+                null,
+                declared::complete);
+        scene.world.runFor(Duration.ofMillis(300));
+        scene.http.sendTo("indexer-1", JOB, order("a", true).replace('\'', '"'), null, answer -> {});
+        scene.awaitDone("v2");
+        assertThat(declared).isNotDone();
+        slow.lift();
+
+        assertThat(scene.world.await(declared).status()).isEqualTo(200);
+        assertThat(shipsIn("v2").path("type").asString("")).isEqualTo("keyword");
     }
 
     @Test
