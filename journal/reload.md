@@ -40,4 +40,4 @@ That is about 150,000 repeats a second, for the cheapest kind of write. Those th
 ## What it leaves
 
 - One gateway repeats every write, in rounds of 4 MiB. It cannot follow a large shop's peak.
-- A field that the file and a later write bring with different types makes the new index reject a plain write, on record, and fails the job for one with conditions.
+- A field that the file and a later write bring with different types [fails the job](bugs/wrong-1501.md). If the write's is a number, the new index takes it or rejects it, on record.

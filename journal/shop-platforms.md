@@ -117,3 +117,8 @@ Scrolls, `_reindex` and the writes by query were not timed.
 | The last in OpenSearch | 1,341, 5,419, 1,381, 933, 827 |
 
 So a variant costs at most 1.8 times a product by `set_nested`, and 3.2 to 4.9 times for a client that sends them all again.
+
+## Two leads that were no bugs
+
+- **Phrase suggestions scored 16% below OpenSearch's** in a tester's index of 150 documents with 40 distinct words. That index was one segment, where OpenSearch smooths by the number of distinct words. With several it takes the documents, as we always do. For two words, (490 / 600) to the power of 2 / ln 10 is 0.84. The manual now lists the difference.
+- **A `rank_feature` takes `""` as no value,** as every number does, where OpenSearch rejects it. No search differs for a document that both take, and refusing it would need new rules of applying. It is listed too.
