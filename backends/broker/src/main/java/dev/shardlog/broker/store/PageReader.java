@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * gives zeros, and so fails a checksum like any other damage. It belongs to one worker.
  */
 final class PageReader {
-    /** A sync waits for about one of these. */
-    private static final int GENTLE_BYTES = 256 << 10;
-
     private final ByteBuffer buffer;
     private Disk.@Nullable File loaded;
     private long bufferAt;
@@ -54,21 +51,6 @@ final class PageReader {
         try (Disk.File file = disk.open(DataFile.nameOf(id))) {
             for (int at = from; at < to; at += buffer.capacity()) {
                 load(file, at, to);
-            }
-        }
-    }
-
-    /**
-     * The same from the end, in small pieces, for a caller whose parts go backwards too. The system then reads nothing ahead. It
-     * would queue megabytes in front of every sync, and keep the disk busy while the caller rests.
-     */
-    void skimBackwards(Disk disk, long id, int from, int to) throws IOException {
-        int pieceBytes = Math.min(GENTLE_BYTES, buffer.capacity());
-        try (Disk.File file = disk.open(DataFile.nameOf(id))) {
-            for (int end = to; end > from; ) {
-                int at = Math.max(from, (end - 1) / pieceBytes * pieceBytes);
-                load(file, at, end);
-                end = at;
             }
         }
     }

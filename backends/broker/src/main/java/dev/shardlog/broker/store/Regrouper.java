@@ -175,7 +175,7 @@ final class Regrouper {
     }
 
     /**
-     * Reads files into the page cache. A step of a merge wants a block or so from each frame of each file,
+     * Reads files into the page cache, in order. A step of a merge wants a block or so from each frame of each file,
      * and from the disk that would be a million small reads.
      */
     private final class Preload {
@@ -192,9 +192,9 @@ final class Regrouper {
         }
 
         boolean step() throws IOException {
-            Slice slice = left.pollLast();
+            Slice slice = left.poll();
             if (slice != null) {
-                in.skimBackwards(disk, slice.file(), slice.from(), slice.to());
+                in.skim(disk, slice.file(), slice.from(), slice.to());
             }
             return !left.isEmpty();
         }

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Writes a new file, and sends a large one on to the disk piece by piece. The system would let gigabytes pile up and write them
@@ -20,13 +19,9 @@ class SteadyOutput extends PieceStream {
     /** Another process's sync waits for about one of these. */
     static final int PIECE_BYTES = 1 << 20;
 
-    private static final long LONGEST_REST_NS = 40_000_000;
-
     private final FileChannel file;
     private long written;
     private long sent;
-    private long quickestNs = Long.MAX_VALUE;
-    private long nextNs = System.nanoTime();
 
     SteadyOutput(Path path) throws IOException {
         this.file = FileChannel.open(
@@ -54,14 +49,8 @@ class SteadyOutput extends PieceStream {
 
     private void sendPiece() throws IOException {
         long count = Math.min(PIECE_BYTES, written - sent);
-        LockSupport.parkNanos(nextNs - System.nanoTime());
-        long startNs = System.nanoTime();
         send(sent, count);
         sent += count;
-        long tookNs = System.nanoTime() - startNs;
-        quickestNs = Math.min(quickestNs, tookNs);
-        // What it took beyond twice the quickest was a wait behind others, who then get the disk for a while.
-        nextNs = startNs + tookNs + Math.clamp(4 * (tookNs - 2 * quickestNs), 0, LONGEST_REST_NS);
     }
 
     /** Returns when the disk has these bytes. Only a mapping lets Java sync a part of a file. */
