@@ -216,9 +216,11 @@ A burst lasts 10 to 20 s, and the next begins about 35 to 45 s after its start. 
 | Guess | What came of it |
 |---|---|
 | Snapshots | Wrong. In the least starved run the store wrote 90 to 270 MB/s of large objects for 15 s, and acknowledgements took 23 to 38 ms. In the burst that followed it wrote under 100, and they took 65 to 330 |
-| Segments' syncs crowd the others out | Resting left the bursts as they were |
+| Segments' syncs crowd the others out | Resting left the bursts as they were ("Rest after a segment's sync that waited behind others") |
 | Regrouping's reads, with the 8 MiB that the kernel reads ahead. Reading backwards would avoid those | Wrong. Its thread had read nothing before second 48 of any short run, and each had bursts |
 | The prefetcher's reads | They are about 50 MB/s in and out of bursts. Reading backwards left the bursts, in two starved runs |
+
+Backward reads are in "Keep the system from reading ahead of a regrouping broker". The commit after it takes both trials out.
 
 **The disk has such bursts with no product at all.** In one run of 95 s, six processes each appended an even 60 MB/s, in direct writes of 512 KiB with a sync after each. They read and deleted nothing. A seventh synced 4 KiB every 2 ms.
 
