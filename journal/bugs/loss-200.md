@@ -6,7 +6,7 @@
 
 **Cause.** A replay judges a write by the newest mapping. That is sound only if no later mapping changes a verdict, which holds when a write waits for the fields of all its values. These writes did not:
 
-| Write | Its verdict changed once | From `FIFTH_RULES` on |
+| Write | Its verdict changed once | From rules 5 on |
 |---|---|---|
 | A dotted name with only nulls or empty arrays, which make no field | An object on its way was `nested`, by a request or a template | It is taken under every mapping |
 | A `set` that overwrites its own value, `{"size.eu": 40, "size": null}` | `size` got a type that 40 does not fit. Another document was enough | It waits for the fields of the value that it overwrites |

@@ -19,7 +19,7 @@ deleted or overwrote documents of the second that had never matched. A client's 
 
 Scrolls, points in time, an export's view, and running restores and reindexes already kept their scopes.
 
-**Fix.** [What a name stood for](../name-stands-for-an-index.md) has the design. Both new conditions count only from `FIFTH_RULES` on.
+**Fix.** [What a name stood for](../name-stands-for-an-index.md) has the design. Both new conditions count only from rules 5 on.
 
 **Cost.** A write by query logs its index's name twice. A constant `if_primary_term=1` gets 409 for ever through a name that has moved. A `_reindex` into an alias ends with 404 if the alias is swapped.
 A keyed resend to a node that has restarted since the key's first use needs a read of the log, if it sends the term 1 through a name that has moved. If cleanup has taken the claim, the latest rules are assumed.

@@ -6,7 +6,7 @@
 
 **Cause.** All three wrote plain upserts, so versions began at 1, and none read the notes of deletions.
 
-**Fix.** Two new conditions, from `FIFTH_RULES` on, always hold and bring a version.
+**Fix.** Two new conditions, from rules 5 on, always hold and bring a version.
 
 | Condition | An upsert | A delete | Used by |
 |---|---|---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** `load` wrote by name alone, as in [loss-201](loss-201.md).
 
-**Fix.** Each write has a scope. If the name was an index, that is its generation. If it was an alias, it is any index but one of the alias's own name, so swaps are followed. The load stops at the first such refusal, and checks its name again at the end. `Check.PLAIN` carries a scope for a write that is otherwise plain, from `FIFTH_RULES` on.
+**Fix.** Each write has a scope. If the name was an index, that is its generation. If it was an alias, it is any index but one of the alias's own name, so swaps are followed. The load stops at the first such refusal, and checks its name again at the end. `Check.PLAIN` carries a scope for a write that is otherwise plain, from rules 5 on.
 
 **Cost.** Each row logs 18 bytes and its index's name more. A load that 0.5.0 left unfinished starts over.
 

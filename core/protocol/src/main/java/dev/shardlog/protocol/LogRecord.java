@@ -20,8 +20,20 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** From these on, a date may have a signed year, a zone with seconds, and the other rare forms of ISO 8601. */
     public static final int RARE_DATES_RULES = 4;
 
-    /** The rules that 0.6.0 brought. Each place that asks for them says what they changed. */
-    public static final int FIFTH_RULES = 5;
+    /** From these on, a write may name the scope that it is for, and carry a version. */
+    public static final int SCOPED_WRITES_RULES = 5;
+
+    /** From these on, a write may ask for its index's own primary term. */
+    public static final int OWN_TERMS_RULES = 5;
+
+    /** From these on, a write's verdict is the same under every later version of the mapping. */
+    public static final int STEADY_VERDICTS_RULES = 5;
+
+    /** From these on, a write is held to the limits on what one document may cost. */
+    public static final int BOUNDED_WRITES_RULES = 5;
+
+    /** From these on, every value that is indexed is checked, and dates are read as OpenSearch reads them. */
+    public static final int PRESENT_VALUES_RULES = 5;
 
     /** From these on, a write without conditions also leaves and heeds the version of a deletion. */
     public static final int EVERY_DELETION_RULES = 6;

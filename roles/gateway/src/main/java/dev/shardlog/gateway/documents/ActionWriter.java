@@ -345,7 +345,7 @@ final class ActionWriter {
                         request,
                         claim.producer().nonce(),
                         first.timestamp(),
-                        first.rules() < LogRecord.FIFTH_RULES ? Numbered.Adapter.NONE : keepingTermsApart(state)))
+                        first.rules() < LogRecord.OWN_TERMS_RULES ? Numbered.Adapter.NONE : keepingTermsApart(state)))
                 .thenApply(acks -> {
                     if (first.rules() < LogRecord.RARE_DATES_RULES) {
                         items.forEach(item -> item.term = PrimaryTerms.PLAIN);

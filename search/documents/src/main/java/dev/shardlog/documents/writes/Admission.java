@@ -27,7 +27,7 @@ final class Admission {
      */
     @Nullable
     String whyNot(@Nullable Conditions conditions, byte @Nullable [] patched, byte[] source) {
-        if (record.rules() >= LogRecord.FIFTH_RULES && (conditions == null || !conditions.wasHeld())) {
+        if (record.rules() >= LogRecord.BOUNDED_WRITES_RULES && (conditions == null || !conditions.wasHeld())) {
             String reason = tried(source, true);
             if (reason == null || patched == null || bringsTooMuch() || !isNoWorse(patched, source, reason)) {
                 return reason;

@@ -242,9 +242,9 @@ public record Conditions(
         return (isLong ? out.putLong(number).putLong(term) : out).put(rest).array();
     }
 
-    /** As the record's rules read them. Before the fifth, no write had a scope, asked for an own term or carried a version. */
+    /** As the record's rules read them. Before 0.6.0, no write had a scope, asked for an own term or carried a version. */
     public static @Nullable Conditions of(LogRecord record) {
-        if (record.rules() >= LogRecord.FIFTH_RULES) {
+        if (record.rules() >= LogRecord.SCOPED_WRITES_RULES) {
             return of(record.write());
         }
         Conditions read = decode(record.write());

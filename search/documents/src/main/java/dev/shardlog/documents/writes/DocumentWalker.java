@@ -124,7 +124,7 @@ public final class DocumentWalker {
             // A replica that has not heard that these values are ignored rejects whatever no mapping could take.
             DocumentWalker unaware = new DocumentWalker(new Mapping(mapping.index(), 0, Map.of()), DISCARD, rules);
             unaware.newFields = Mapping.MAX_FIELDS_TO_IGNORE;
-            unaware.agreed = rules >= LogRecord.FIFTH_RULES ? mapping : null;
+            unaware.agreed = rules >= LogRecord.STEADY_VERDICTS_RULES ? mapping : null;
             var _ = walk(unaware, document);
         }
         return mapping.shape(guesses);
@@ -189,7 +189,7 @@ public final class DocumentWalker {
     /** Nulls and empty arrays make no field, so a replica that has not heard of the nested object takes them. See {@link EarlierVerdicts}. */
     private void requireNoValue(String nested, String path, JsonParser parser) {
         Field field = mapping.fields().get(path);
-        if ((rules != APPLIED && rules < LogRecord.FIFTH_RULES)
+        if ((rules != APPLIED && rules < LogRecord.STEADY_VERDICTS_RULES)
                 || (field != null && mapping.indexesNull(field))
                 || !skipsNoValue(parser)) {
             throw Failure.invalid(THROUGH_NESTED + nested + "], which is nested");
@@ -294,7 +294,7 @@ public final class DocumentWalker {
     private boolean mayTakeHugeDecimal(Field field) {
         return !field.type().isNumeric()
                 || mapping.ignoresMalformed(field)
-                || (rules >= LogRecord.FIFTH_RULES && field.options().format() != null);
+                || (rules >= LogRecord.PRESENT_VALUES_RULES && field.options().format() != null);
     }
 
     /** Takes a null. Its stand-in goes to no multi-field and no copy. */
@@ -509,7 +509,7 @@ public final class DocumentWalker {
 
     /** Whether this is the check of a record that, like its index, is from 0.6.0 or later. */
     private boolean hasPresentValues() {
-        return rules >= LogRecord.FIFTH_RULES && !mapping.definition().hasEarlierValues();
+        return rules >= LogRecord.PRESENT_VALUES_RULES && !mapping.definition().hasEarlierValues();
     }
 
     /** The record's rules give the verdict, and the index alone gives the value. */
@@ -517,7 +517,7 @@ public final class DocumentWalker {
         if (hasPresentValues()) {
             return field.numberOf(path, text);
         }
-        if (rules != APPLIED && rules < LogRecord.FIFTH_RULES && !mapping.ignoresMalformed(field)) {
+        if (rules != APPLIED && rules < LogRecord.PRESENT_VALUES_RULES && !mapping.ignoresMalformed(field)) {
             var _ = DateReading.EARLIER.millis(field.dateFormat(), path, text);
         }
         return mapping.dateReadingOf(field).millis(field.dateFormat(), path, text);

@@ -41,7 +41,7 @@ record EarlierVerdicts(
      */
     @Nullable
     Edit edit(Failure refusal, @Nullable StoredDocument old, byte @Nullable [] patched) throws IOException {
-        if (record.rules() >= LogRecord.FIFTH_RULES
+        if (record.rules() >= LogRecord.STEADY_VERDICTS_RULES
                 || !(REASONS.stream().anyMatch(refusal.getMessage()::startsWith) || setsByPaths())) {
             return null;
         }

@@ -136,7 +136,7 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
             byte[] source = oneSpelling ? editor.set(given) : editor.apply(given, adds);
             Map<String, Field> lacking = DocumentWalker.check(mapping, source, record.rules());
             // A value that the patch itself overwrites has been judged too, so it has to wait for its field as well.
-            return lacking.isEmpty() && checked != null && record.rules() >= LogRecord.FIFTH_RULES
+            return lacking.isEmpty() && checked != null && record.rules() >= LogRecord.STEADY_VERDICTS_RULES
                     ? new Edit(source, doc, checked.missing())
                     : new Edit(source, source, lacking);
         }

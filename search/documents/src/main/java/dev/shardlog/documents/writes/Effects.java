@@ -215,7 +215,7 @@ public final class Effects {
         /** The scope whose drop forgets such a write's rejection. Earlier rules had the name's first, and replicas must agree. */
         private String scopeOfFlawed(LogRecord record) throws IOException {
             String name = record.write().index();
-            String scope = record.rules() >= LogRecord.FIFTH_RULES ? notes.scopeOf(name) : null;
+            String scope = record.rules() >= LogRecord.SCOPED_WRITES_RULES ? notes.scopeOf(name) : null;
             return scope == null ? name : scope;
         }
 
@@ -350,7 +350,7 @@ public final class Effects {
             Amendment amendment = patched == null || turn.has(Conditions.WITH_SOURCE)
                     ? null
                     : Edit.ofSkeleton(parser, usable, turn.record(), conditions, patched);
-            boolean limited = turn.record().rules() >= LogRecord.FIFTH_RULES;
+            boolean limited = turn.record().rules() >= LogRecord.BOUNDED_WRITES_RULES;
             if (amendment != null && (documents.isLight(usable, amendment, write.doc().length) || !limited)) {
                 documents.amend(mapping, write.id(), version, position, amendment);
                 return turn.outcome(Outcome.Kind.UPDATED, version, position, Outcome.NO_DETAIL);

@@ -114,7 +114,7 @@ final class Proposal {
 
     /** @param judged whether its write is known to wait, so that a part of a point in it has been found to fit */
     private static Map<String, Field> missing(Mapping mapping, byte[] json, int rules, boolean judged) {
-        boolean held = rules >= LogRecord.FIFTH_RULES;
+        boolean held = rules >= LogRecord.BOUNDED_WRITES_RULES;
         try {
             return Verdicts.ofRecord(() -> judged
                     ? DocumentWalker.checkPatch(mapping, json, rules, held).missing()

@@ -15,7 +15,7 @@ public final class SourceParser {
     /** Whether it is sure that {@link DocumentWalker#check} would pass the source, and find no field missing. */
     boolean fits(Mapping mapping, byte[] source, int rules) {
         // Earlier rules pass over some values that are indexed all the same.
-        return rules >= LogRecord.FIFTH_RULES && parse(mapping, source, rules) != null;
+        return rules >= LogRecord.PRESENT_VALUES_RULES && parse(mapping, source, rules) != null;
     }
 
     /** For a source that fits the mapping. Null unless it is usual. */

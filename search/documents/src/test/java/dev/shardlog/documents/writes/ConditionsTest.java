@@ -48,7 +48,8 @@ class ConditionsTest {
     void aPlainDeleteCreatesItsIndexOnlyUnderEarlierRules() {
         Write delete = Write.delete("shop", "1");
 
-        assertThat(Effects.createsIndex(delete, "shop", LogRecord.FIFTH_RULES)).isTrue();
+        assertThat(Effects.createsIndex(delete, "shop", LogRecord.SCOPED_WRITES_RULES))
+                .isTrue();
         assertThat(Effects.createsIndex(delete, "shop", LogRecord.IDLE_DELETE_RULES))
                 .isFalse();
     }
@@ -84,10 +85,10 @@ class ConditionsTest {
 
     @Test
     void underEarlierRulesAWriteWithoutConditionsNeitherLeavesNorHeedsADeletion() throws IOException {
-        shard.apply(LogRecord.FIFTH_RULES, List.of(external(100), DELETE, external(90)));
+        shard.apply(LogRecord.SCOPED_WRITES_RULES, List.of(external(100), DELETE, external(90)));
         assertThat(shard.find("shop", "a").version()).isEqualTo(90);
 
-        shard.apply(LogRecord.FIFTH_RULES, List.of(Conditions.carrying(DELETE, Check.COPIED, 200), PUT));
+        shard.apply(LogRecord.SCOPED_WRITES_RULES, List.of(Conditions.carrying(DELETE, Check.COPIED, 200), PUT));
         assertThat(shard.find("shop", "a").version()).isOne();
     }
 

@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 /** What becomes of dates and empty strings, by the age of the record and of the index. */
 class DatesTest {
     private static final int OLD = LogRecord.RARE_DATES_RULES;
-    private static final int NEW = LogRecord.FIFTH_RULES;
+    private static final int NEW = LogRecord.PRESENT_VALUES_RULES;
     private static final String REJECTED = "rejected";
     private static final String MICROS = "2026-03-05T10:00:00.123456Z";
     private static final String IMPOSSIBLE = "2026-02-30T10:00:00.000Z";

@@ -25,7 +25,7 @@ class ParsedSourceTest {
     private final SourceParser parser = new SourceParser();
 
     @ParameterizedTest
-    @ValueSource(ints = {LogRecord.FIFTH_RULES, LogRecord.LATEST_RULES})
+    @ValueSource(ints = {LogRecord.PRESENT_VALUES_RULES, LogRecord.LATEST_RULES})
     void aSourceThatItTakesHasTheParsersVerdictValuesCutAndChanges(int rules) throws IOException {
         Mapping mapping = OddWrites.newShard().mapping();
         OddWrites writes = new OddWrites(rules);

@@ -79,7 +79,7 @@ class SmallHeapsTest {
     void whatAnEarlierReleaseLoggedKeepsItsLimit() throws IOException {
         limitTo("indexer-1", 1);
 
-        assertThat(shard.apply(LogRecord.FIFTH_RULES, List.of(with("a"), with("b"), with("c"))))
+        assertThat(shard.apply(LogRecord.BOUNDED_WRITES_RULES, List.of(with("a"), with("b"), with("c"))))
                 .noneMatch(Outcome::isRefusal);
         assertThat(shard.apply(with("d")).isRefusal()).isTrue();
     }
