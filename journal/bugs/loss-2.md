@@ -34,7 +34,7 @@ A later tester, a model, lost every write that was sent after a `DELETE` had got
 **A first fix** warned the writers after a failed fence, and had one that woke from a long pause read the metadata. It missed a writer that nobody reaches. That one sees what it would in an outage of the metadata, in which it must take writes (W7).
 Nothing in its log separates the writes from before the request from those after the answer. So a deletion that is stored behind its back must destroy both kinds or neither, and X10's "after a 503 the cluster finishes the deletion" cannot hold there beside B1.
 
-**Fix.** A deletion is [stored only once](../../docs/internals/aliases.md#hold-commit-release) every shard's owner holds writes to that index. Otherwise the 503 says `nothing was deleted`. One that says `the change is stored` is still finished by the cluster,
+**Fix.** A deletion is [stored only once](../../docs/internals/aliases.md#hold-commit-resume) every shard's owner holds writes to that index. Otherwise the 503 says `nothing was deleted`. One that says `the change is stored` is still finished by the cluster,
 as when backends are down or a writer that keeps its shards misses the metadata. The hold after a pause is gone, and `SwitchTrapsTest` no longer expects it.
 
 | Not chosen | Why not |
