@@ -17,10 +17,10 @@ import java.util.Map;
  */
 public final class AddedBrokers {
     /** Each key ends with a broker's name. Its version is that of the broker's first join. */
-    private static final String JOINED = "archive/joined/";
+    private static final String JOINED = ValueKey.JOINED_BROKERS.text();
 
     /** Each key ends with the names of an added broker and of one that has noted the debt for it. */
-    private static final String NOTED = "archive/noted/";
+    private static final String NOTED = ValueKey.NOTED_BROKERS.text();
 
     private static final byte[] EMPTY = new byte[0];
 

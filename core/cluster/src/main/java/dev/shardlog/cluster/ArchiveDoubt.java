@@ -11,7 +11,7 @@ import java.util.Optional;
  * bucket has stayed away.
  */
 public final class ArchiveDoubt {
-    private static final String KEY = "archive/doubt";
+    private static final String KEY = ValueKey.ARCHIVE_DOUBT.text();
 
     private ArchiveDoubt() {}
 

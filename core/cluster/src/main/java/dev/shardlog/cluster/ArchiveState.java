@@ -23,21 +23,13 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
      */
     public record Claim(long number, String node, long run, int unfinished) {}
 
-    private static final String KEY = "archive";
-    private static final String DEBT_KEY = "archive/debt";
-    private static final String NAMES_KEY = "archive/names";
+    private static final String KEY = ValueKey.ARCHIVE.text();
+    private static final String DEBT_KEY = ValueKey.ARCHIVE_DEBT.text();
+    private static final String NAMES_KEY = ValueKey.ARCHIVE_NAMES.text();
     private static final Claim UNCLAIMED = new Claim(0, "", 0, 0);
 
-    /** Start the keys of the values that answers rest on. A new field also changes its index's value. */
-    private static final List<String> NAME_PREFIXES = List.of(
-            "indexes/",
-            "names/",
-            "aliases-version",
-            "shortages/",
-            "token/",
-            ChangeFeed.KEY,
-            LogArchive.KEY,
-            Mirror.KEY);
+    private static final List<String> NAME_PREFIXES =
+            ValueKey.with(ValueKey.Trait.DECIDES_ANSWERS).map(ValueKey::text).toList();
 
     public static ArchiveState of(ClusterState state) {
         Stored stored = state.values().get(KEY);

@@ -15,7 +15,7 @@ public record BackendSpec(
         boolean excluded,
         @Nullable Drain drain) {
     /** Starts the key under which the metadata has the id on the label of a backend's bucket. */
-    public static final String LABELS = "buckets/backends/";
+    public static final String LABELS = ValueKey.BUCKET_LABELS.text();
 
     /**
      * An order to move a backend's history.

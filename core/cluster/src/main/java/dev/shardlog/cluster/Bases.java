@@ -30,9 +30,9 @@ public final class Bases {
     /** A shorter retention is chosen for eager cleanup, which bases would delay by a large share. */
     public static final Duration LEAST_RETENTION = Duration.ofMinutes(2);
 
-    static final String PREFIX = "bases/";
-    private static final String HOLDS = "log-holds/";
-    private static final String TURN = "log-holds-turn";
+    static final String PREFIX = ValueKey.BASES.text();
+    private static final String HOLDS = ValueKey.LOG_HOLDS.text();
+    private static final String TURN = ValueKey.LOG_HOLDS_TURN.text();
     private static final Duration USUAL_PERIOD = Duration.ofHours(1);
     private static final int FEWEST_IN_RETENTION = 8;
     private static final int MOST_IN_RETENTION = 64;

@@ -9,7 +9,7 @@ import dev.shardlog.runtime.Failure;
  * a reader that lags has a snapshot replayed for it. Turn it on when something follows the feed. See journal/feeds.md.
  */
 public final class ChangeFeed {
-    static final String KEY = "changes";
+    static final String KEY = ValueKey.CHANGE_FEED.text();
 
     private ChangeFeed() {}
 

@@ -4,10 +4,10 @@ import dev.shardlog.log.Segment;
 
 /** The settings that trade the bill against waits or CPU. A value is stored only while it differs from the default. */
 public final class Economy {
-    private static final String THRIFTY = "thrifty";
-    private static final String COMPRESSION = "compression";
-    private static final String NO_COMPRESSION = "no-compression";
-    private static final String READS_FROM_WRITERS = "reads-from-writers";
+    private static final String THRIFTY = ValueKey.THRIFTY.text();
+    private static final String COMPRESSION = ValueKey.COMPRESSION.text();
+    private static final String NO_COMPRESSION = ValueKey.NO_COMPRESSION.text();
+    private static final String READS_FROM_WRITERS = ValueKey.READS_FROM_WRITERS.text();
 
     private Economy() {}
 
@@ -65,7 +65,7 @@ public final class Economy {
     }
 
     static void setThrifty(Draft draft, boolean on) {
-        set(draft, THRIFTY, on, "set the object log to " + (on ? "thrifty" : "fast"));
+        set(draft, THRIFTY, on, "set the object log to " + (on ? ValueKey.THRIFTY.text() : "fast"));
     }
 
     static void setCompression(Draft draft, boolean on) {

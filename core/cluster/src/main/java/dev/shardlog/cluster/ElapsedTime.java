@@ -18,7 +18,7 @@ public final class ElapsedTime {
     /** The most that one commit adds, and so the most by which a reading may lag. */
     private static final long LONGEST_STEP_MILLIS = 2 * PERIOD.toMillis();
 
-    private static final String KEY = "elapsed/millis";
+    private static final String KEY = ValueKey.ELAPSED.text();
 
     private long seenVersion = -1;
     private long seenNs;

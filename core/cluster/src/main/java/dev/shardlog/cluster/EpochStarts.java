@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class EpochStarts {
-    private static final String KEY = "epoch-starts";
+    private static final String KEY = ValueKey.EPOCH_STARTS.text();
     private static final int ENTRY_BYTES = 16;
     private static final int MAX_BYTES = 4096 * ENTRY_BYTES;
 

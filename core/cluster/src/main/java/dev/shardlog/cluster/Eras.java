@@ -18,8 +18,8 @@ public final class Eras {
     /** Versions before the oldest era that is kept cannot be judged, and are accepted. */
     private static final int KEPT = 1024;
 
-    private static final String KEY = "eras";
-    private static final String DISPUTE_KEY = "eras/dispute";
+    private static final String KEY = ValueKey.ERAS.text();
+    private static final String DISPUTE_KEY = ValueKey.ERA_DISPUTE.text();
     private static final int ERA_BYTES = 2 * Long.BYTES;
 
     private Eras() {}

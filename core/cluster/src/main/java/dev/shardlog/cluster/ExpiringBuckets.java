@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * and its history is drained, for as long as the record stands. No order is changed, so shards return once the rule is removed.
  */
 public final class ExpiringBuckets {
-    private static final String PREFIX = "expiring-buckets/";
+    private static final String PREFIX = ValueKey.EXPIRING_BUCKETS.text();
 
     /** Release 0.6.0 recorded a 1, which started no drain. It counts for nothing, so that old commands keep their verdicts. */
     private static final byte[] EXPIRES = {2};

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The {@link IdleTime} that was last recorded of each shard. Each names its batch, so one that is late or outdated misleads nobody. */
 public final class IdleTimes {
-    private static final String PREFIX = "idle-time/";
+    private static final String PREFIX = ValueKey.IDLE_TIMES.text();
 
     private IdleTimes() {}
 

@@ -62,6 +62,6 @@ public final class LateLinks {
     }
 
     private static String key(SegmentId id) {
-        return "refused-links/" + id.shard();
+        return ValueKey.REFUSED_LINKS.text() + id.shard();
     }
 }

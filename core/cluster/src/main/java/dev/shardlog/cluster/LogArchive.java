@@ -20,9 +20,9 @@ public final class LogArchive {
     public static final String BACKEND = "objects";
 
     /** Absent until it is first turned off, and empty while it is off. */
-    static final String KEY = "log-archive";
+    static final String KEY = ValueKey.LOG_ARCHIVE.text();
 
-    private static final String RETENTION_KEY = KEY + "/broker-retention";
+    private static final String RETENTION_KEY = ValueKey.BROKER_RETENTION.text();
 
     /** A segment is open for up to an hour, and its move takes some minutes. */
     private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param runs those of the broker to which segments were written that had not ended by that join
  */
 public record LostDisk(List<Long> runs) {
-    private static final String PREFIX = "lost-disks/";
+    private static final String PREFIX = ValueKey.LOST_DISKS.text();
 
     /** It has no runs unless one stands. */
     public static LostDisk of(ClusterState state, String broker) {

@@ -27,8 +27,8 @@ import java.util.TreeMap;
  */
 public record Mirror(String folder, String bucket, List<String> addresses) {
     static final String PREFIX = "mirror/";
-    static final String KEY = PREFIX + "order";
-    private static final String ACCESS = PREFIX + "access";
+    static final String KEY = ValueKey.MIRROR_ORDER.text();
+    private static final String ACCESS = ValueKey.MIRROR_ACCESS.text();
     private static final Duration LEAST_PERIOD = Duration.ofSeconds(3);
 
     /** Each busy shard takes one put in a period, so this bounds their rate. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param asOfMicros every write that was acknowledged before this date lies in that log
  */
 public record MirrorMark(ClusterState state, List<Long> lengths, long asOfMicros) {
-    private static final String KEY = Mirror.PREFIX + "mark";
+    private static final String KEY = ValueKey.MIRROR_MARK.text();
 
     /** The rest of a mark, which is stored as one of its state's values. */
     record Header(List<Long> lengths, long asOfMicros) {}

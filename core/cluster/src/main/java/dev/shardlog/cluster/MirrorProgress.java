@@ -19,7 +19,7 @@ public record MirrorProgress(Claim claim, long wholeAsOfMicros, Hold hold, boole
     /** For how long a mirror that does not keep up holds cleanup back. It then goes on from later snapshots. */
     public static final Duration LONGEST_HOLD = Duration.ofMinutes(15);
 
-    static final String KEY = Mirror.PREFIX + "progress";
+    static final String KEY = ValueKey.MIRROR_PROGRESS.text();
 
     /** Only this run ever stores the mark of this number, so its key has one content. */
     public record Claim(int timeline, long number, String node, long run) {}

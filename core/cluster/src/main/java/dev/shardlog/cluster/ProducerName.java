@@ -11,7 +11,7 @@ import dev.shardlog.runtime.Wire;
  * @param retired whether it is being deleted. Shards still answer for it, but its next holder starts anew
  */
 public record ProducerName(long id, long nonce, boolean retired) {
-    public static final String PREFIX = "producers/";
+    public static final String PREFIX = ValueKey.PRODUCERS.text();
     public static final int LIMIT = 1024;
 
     public static ProducerName of(Stored stored) {

@@ -16,33 +16,6 @@ import java.util.stream.Stream;
  * @param fresh what a new cluster of those nodes would begin with. Its shards must be as many as the mark's
  */
 public record Promotion(MirrorMark mark, Command.Create fresh) {
-    /** Start the keys of the values that are about the old nodes, their buckets, or segments on them. */
-    private static final List<String> OF_THE_OLD_CLUSTER = List.of(
-            "accepted-losses/",
-            "archive/doubt",
-            "archive/joined/",
-            "archive/noted/",
-            "buckets/",
-            "ended-runs",
-            "epoch-starts",
-            "expiring-buckets/",
-            "former-buckets/",
-            "former-labels/",
-            "incarnations/",
-            "layout-waits",
-            "lost-disks/",
-            "mapping-rooms",
-            "marks/",
-            "recovered-ends",
-            "refused-links/",
-            "reserved/",
-            "restarts/",
-            "seating",
-            "shortfalls/",
-            "spare-runs/",
-            "stopping/",
-            "tails");
-
     /** The jump from the mark's state, once that has the new nodes. */
     public TimelineJump jumpTo(int timeline, long era) {
         ClusterState found = rehoused();
@@ -117,7 +90,8 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
         fresh.backends().forEach(spec -> draft.backends().put(spec.name(), spec));
         draft.shards()
                 .replaceAll(shard -> new Shard(shard.number(), "", fresh.backend(), 0, fresh.backend(), shard.chain()));
-        draft.values().keySet().removeIf(key -> OF_THE_OLD_CLUSTER.stream().anyMatch(key::startsWith));
+        ValueKey.with(ValueKey.Trait.OF_THESE_NODES)
+                .forEach(key -> draft.values().keySet().removeIf(key::covers));
         draft.consumers().values().removeIf(Subscription::indexer);
         if (!old.layout().isEmpty()) {
             Layout layout = old.layout();

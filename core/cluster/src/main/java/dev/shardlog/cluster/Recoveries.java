@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param jumps oldest first
  */
 public record Recoveries(List<Jump> jumps) {
-    private static final String KEY = "recoveries";
+    private static final String KEY = ValueKey.RECOVERIES.text();
 
     /** From the newest version that was found, to the first one after the recovery. */
     public record Jump(long from, long to) {}

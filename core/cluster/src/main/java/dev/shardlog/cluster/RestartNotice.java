@@ -10,7 +10,7 @@ import java.util.Map;
  * all its peers. So the new one joins only once the notice has reached something that they ask before they read without the metadata.
  */
 public final class RestartNotice {
-    private static final String PREFIX = "restarts/";
+    private static final String PREFIX = ValueKey.RESTARTS.text();
 
     private RestartNotice() {}
 

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 @WireName("Revocation")
 public record Revocation(String name, long version, boolean dropsConsumers) implements Command {
     /** Of the keys of the tokens' stored values. */
-    public static final String PREFIX = "token/";
+    public static final String PREFIX = ValueKey.TOKENS.text();
 
     private static final String NOTE = "revoked the token ";
     private static final int MOST_NAMED = 10;

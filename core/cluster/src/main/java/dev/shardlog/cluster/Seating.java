@@ -16,7 +16,7 @@ public record Seating(long version, int term, List<Address> members, List<Long> 
     /** The list in the members' configuration, which a new or recovered cluster goes by. */
     public static final Seating CONFIGURED = new Seating(0, 0, List.of(), List.of());
 
-    private static final String KEY = "seating";
+    private static final String KEY = ValueKey.SEATING.text();
 
     public static Seating of(ClusterState state) {
         Stored stored = state.values().get(KEY);

@@ -23,7 +23,7 @@ public record SegmentAges(ClusterState state, long nowMillis) {
     /** An age may be underrated by one part in this many. */
     public static final int PRECISION = 32;
 
-    private static final String SAMPLES = "elapsed/open/";
+    private static final String SAMPLES = ValueKey.SEGMENT_AGES.text();
     private static final int ID_BYTES = 2 * Integer.BYTES;
 
     /** As of the last commit of the elapsed time. */

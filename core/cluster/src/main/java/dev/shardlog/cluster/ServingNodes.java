@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class ServingNodes {
     /** The incarnations that the latest recovery found. */
-    private static final String ENDED = "ended-runs";
+    private static final String ENDED = ValueKey.ENDED_RUNS.text();
 
     private ServingNodes() {}
 

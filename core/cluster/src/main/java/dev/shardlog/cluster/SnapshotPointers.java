@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the state machine reads of the pointers to partitions' snapshots, which the indexers write. */
 public final class SnapshotPointers {
-    public static final String PREFIX = "snapshots/";
+    public static final String PREFIX = ValueKey.SNAPSHOTS.text();
 
     /** Rewritten as a move of the bucket begins. An upload is published only if it has not been since the upload began. */
-    public static final String MOVES = "snapshot-moves";
+    public static final String MOVES = ValueKey.SNAPSHOT_MOVES.text();
 
     /** The part of a pointer that is read here. */
     record Standing(

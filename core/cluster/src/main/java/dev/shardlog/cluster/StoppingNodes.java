@@ -7,7 +7,7 @@ import java.util.Map;
 /** The runs that have been told to stop. They are still up, get no new work, and hand over what they have. */
 public final class StoppingNodes {
     /** One value for each name, with the run that last stopped. A later run is not bound by it. */
-    private static final String PREFIX = "stopping/";
+    private static final String PREFIX = ValueKey.STOPPING.text();
 
     private StoppingNodes() {}
 

@@ -5,7 +5,7 @@ package dev.shardlog.cluster;
  * served until the operator has accepted the guesses. A cluster that 0.5.0 has run has served them already, and holds nothing.
  */
 public final class UpgradeDoubts {
-    private static final String KEY = "doubts-held";
+    private static final String KEY = ValueKey.UPGRADE_DOUBTS.text();
 
     private UpgradeDoubts() {}
 

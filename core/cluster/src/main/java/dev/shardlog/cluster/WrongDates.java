@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 public record WrongDates(List<Span> spans) {
     public static final WrongDates NONE = new WrongDates(List.of());
 
-    private static final String KEY = "wrong-dates";
+    private static final String KEY = ValueKey.WRONG_DATES.text();
 
     /** Beyond these, the earliest two become one. */
     private static final int MOST_SPANS = 64;

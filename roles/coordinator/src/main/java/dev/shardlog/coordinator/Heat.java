@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.Optional;
 final class Heat {
     static final Duration PERIOD = Duration.ofSeconds(5);
 
-    private static final String KEY = "shard-weights";
+    private static final String KEY = ValueKey.SHARD_WEIGHTS.text();
     private static final int HOT_WEIGHT = 4;
     private static final int PERIODS_TO_HEAT = 2;
     private static final int PERIODS_TO_COOL = 12;

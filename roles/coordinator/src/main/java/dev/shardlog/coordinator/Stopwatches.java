@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * wall clock takes part. A stopwatch runs for as long as it is read in every round.
  */
 final class Stopwatches {
-    private static final String KEY = "layout-waits";
+    private static final String KEY = ValueKey.LAYOUT_WAITS.text();
 
     /** A coordinator that dies loses at most this much of each wait. */
     private static final long STEP_S = 15;

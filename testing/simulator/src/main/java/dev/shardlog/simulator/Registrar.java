@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * A name that returns shows that a command has acted twice.
  */
 final class Registrar {
-    private static final String PREFIX = "fleeting-";
+    static final String PREFIX = "fleeting-";
     private static final Duration PERIOD = Duration.ofMillis(300);
 
     private final SimNode node;

@@ -3,10 +3,12 @@ package dev.shardlog.simulator;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -198,8 +200,16 @@ public final class Simulation {
                         () -> live.hasReached(tails) && last.hasReached(tails));
         clients.history().checkComplete(tails);
         shop.ifPresent(closed -> closed.audit(clients.history()));
+        cluster.state().values().keySet().forEach(Simulation::requireDeclared);
         if (shop.isEmpty() && !nemesis.rotsDisks() && random.nextInt(4) == 0) {
             nemesis.destroyALastCopy();
+        }
+    }
+
+    private static void requireDeclared(String key) {
+        if (!key.startsWith(Registrar.PREFIX)
+                && Arrays.stream(ValueKey.values()).noneMatch(kind -> kind.covers(key))) {
+            throw new AssertionError("no ValueKey covers " + key);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.cluster.backends;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.loglet.SegmentId;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -17,7 +18,7 @@ public final class AcceptedLosses {
     private AcceptedLosses() {}
 
     public static String keyOf(String backend) {
-        return "accepted-losses/" + backend;
+        return ValueKey.ACCEPTED_LOSSES.text() + backend;
     }
 
     public static byte[] encode(Set<SegmentId> segments) {

@@ -16,6 +16,7 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
@@ -44,7 +45,7 @@ import java.util.stream.Stream;
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
 
-    private static final String NOTES = "incarnations/";
+    private static final String NOTES = ValueKey.INCARNATIONS.text();
 
     private final Metadata metadata;
     private final String backend;

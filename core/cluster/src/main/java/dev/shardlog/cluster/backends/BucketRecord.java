@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
@@ -24,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** What the metadata knows of a bucket: the id on its label, who uses it, and what must be in it. */
 public final class BucketRecord implements Register {
     /** Starts the key of each label's id in the metadata. */
-    public static final String PREFIX = "buckets/";
+    public static final String PREFIX = ValueKey.BUCKETS.text();
 
     private static final String BACKENDS = BackendSpec.LABELS;
-    private static final String FORMER = "former-buckets/";
-    private static final String FORMER_LABELS = "former-labels/";
+    private static final String FORMER = ValueKey.FORMER_BUCKETS.text();
+    private static final String FORMER_LABELS = ValueKey.FORMER_LABELS.text();
 
-    private static final String MARKS = "marks/";
+    private static final String MARKS = ValueKey.BUCKET_MARKS.text();
 
     private final Metadata metadata;
     private final String key;

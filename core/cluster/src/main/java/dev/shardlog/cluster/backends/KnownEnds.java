@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import java.util.stream.LongStream;
 public record KnownEnds(List<Long> positions) {
     public static final KnownEnds NONE = new KnownEnds(List.of());
 
-    private static final String KEY = "recovered-ends";
+    private static final String KEY = ValueKey.RECOVERED_ENDS.text();
 
     /** What a state's chains and recorded tails prove. */
     public static KnownEnds shownBy(ClusterState state) {

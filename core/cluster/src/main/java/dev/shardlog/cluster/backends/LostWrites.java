@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.Subjects;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,9 +16,9 @@ import java.util.stream.Stream;
  */
 public record LostWrites(List<Stretch> stretches) {
     /** A report overtakes every acceptance that was sent before it. */
-    public static final Subjects SUBJECTS = Subjects.of("lost-writes");
+    public static final Subjects SUBJECTS = Subjects.of(ValueKey.LOST_WRITES.text());
 
-    private static final String KEY = "lost-writes";
+    private static final String KEY = ValueKey.LOST_WRITES.text();
 
     /** The owner of this epoch had made the positions below {@code to} durable, and a later one went on at {@code from}. */
     public record Stretch(int shard, int epoch, long from, long to, String witness, boolean accepted) {

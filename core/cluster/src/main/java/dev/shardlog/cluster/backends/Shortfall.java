@@ -2,6 +2,7 @@ package dev.shardlog.cluster.backends;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Wire;
@@ -15,7 +16,7 @@ import java.util.Optional;
  * @param waitsFor in the words that health has
  */
 public record Shortfall(int epoch, String waitsFor) {
-    private static final String PREFIX = "shortfalls/";
+    private static final String PREFIX = ValueKey.SHORTFALLS.text();
 
     /** Empty unless one stands. */
     public static Optional<Shortfall> of(ClusterState state, int shard) {

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Records each service's latest runs as {@code spare-runs/NAME/RUN}, since the names of spare packs are filed by run. */
 final class SpareRuns {
-    private static final String PREFIX = "spare-runs/";
+    private static final String PREFIX = ValueKey.SPARE_RUNS.text();
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
     /** A later run copies again whatever the bucket does not list. */

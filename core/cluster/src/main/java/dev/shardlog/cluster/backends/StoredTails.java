@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Mark;
 import dev.shardlog.log.Segment;
@@ -59,7 +60,7 @@ public final class StoredTails {
     /** A node may have reached only one member, or the others that it reached may have restarted. */
     private static final Duration LAST_WITNESS = Duration.ofMillis(200);
 
-    private static final String KEY = "tails";
+    private static final String KEY = ValueKey.STORED_TAILS.text();
     private static final int ENTRY_BYTES = 20;
 
     private StoredTails() {}

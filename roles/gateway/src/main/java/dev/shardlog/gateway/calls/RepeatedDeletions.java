@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Subjects;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.RouteTable;
@@ -44,7 +45,7 @@ final class RepeatedDeletions {
             long elapsedMillis,
             @Nullable Long refusedMicros) {}
 
-    private static final String PREFIX = "asked-deletions/";
+    private static final String PREFIX = ValueKey.ASKED_DELETIONS.text();
     private static final List<String> RESENDING_CLIENTS = List.of("opensearch-py/", "opensearch-js/");
     private static final Duration KEPT_FOR = Duration.ofMinutes(15);
     private static final long RESEND_WITHIN_MICROS = TimeUnit.SECONDS.toMicros(10);

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Wire;
 import java.time.Instant;
@@ -31,7 +32,7 @@ record Job(
         Stage stage,
         String failure,
         @Nullable Reload reload) {
-    static final String PREFIX = "jobs/";
+    static final String PREFIX = ValueKey.JOBS.text();
 
     /**
      * What never changes.

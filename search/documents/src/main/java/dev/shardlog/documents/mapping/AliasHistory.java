@@ -2,6 +2,7 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
@@ -30,8 +31,8 @@ public final class AliasHistory {
 
     public static final long UNDATED = 0;
 
-    static final String VERSION = "aliases-version";
-    private static final String FORMER = "former/";
+    static final String VERSION = ValueKey.ALIASES_VERSION.text();
+    private static final String FORMER = ValueKey.FORMER_ALIASES.text();
 
     /** Stands for the aliases that were made before they had versions. */
     private static final long UNVERSIONED = 1;

@@ -3,6 +3,7 @@ package dev.shardlog.documents.mapping;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Creations {
-    public static final String COMPLETE = "indexes-complete";
+    public static final String COMPLETE = ValueKey.INDEXES_COMPLETE.text();
 
     private final ClusterState state;
     private final boolean hasRoom;

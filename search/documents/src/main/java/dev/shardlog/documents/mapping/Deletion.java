@@ -1,6 +1,7 @@
 package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.util.HexFormat;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  * @param positions by shard. Every write of those generations lies below it, and their drops do not
  */
 public record Deletion(Map<String, Integer> generations, long[] positions) {
-    private static final String PREFIX = "deletions/";
+    private static final String PREFIX = ValueKey.DELETIONS.text();
 
     /** By their keys in the metadata, oldest first. */
     public static NavigableMap<String, Deletion> all(ClusterState state) {

@@ -2,6 +2,7 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
@@ -19,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 public final class HiddenFields {
-    private static final String MARKS = "hidden/";
+    private static final String MARKS = ValueKey.HIDDEN_FIELDS.text();
 
     private HiddenFields() {}
 

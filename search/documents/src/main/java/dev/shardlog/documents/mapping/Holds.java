@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * </pre>
  */
 public final class Holds {
-    private static final String PREFIX = "reserved/";
+    private static final String PREFIX = ValueKey.HELD_NAMES.text();
 
     /** One request's hold, as it was committed. */
     public record Hold(String key, long version) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -59,11 +60,11 @@ public enum IndexTemplates {
     }
 
     private String scopeKey(String name) {
-        return "templates/" + Json.label(this) + "/" + name;
+        return ValueKey.TEMPLATES.text() + Json.label(this) + "/" + name;
     }
 
     private String bodyKey(String name) {
-        return "template-bodies/" + Json.label(this) + "/" + name;
+        return ValueKey.TEMPLATE_BODIES.text() + Json.label(this) + "/" + name;
     }
 
     private Map<String, Scope> scopes(ClusterState state) {

@@ -3,6 +3,7 @@ package dev.shardlog.documents.mapping;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,7 @@ public record MappingRooms(Map<String, Long> fieldsByNode) {
     /** The most that any cluster maps. */
     static final long ENOUGH = Capacity.MAX_FIELDS + Capacity.FREE_DELETED_FIELDS;
 
-    static final String KEY = "mapping-rooms";
+    static final String KEY = ValueKey.MAPPING_ROOMS.text();
 
     /** The room of the node that has least. */
     static long least(ClusterState state) {

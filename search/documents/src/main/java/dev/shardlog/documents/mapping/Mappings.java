@@ -3,6 +3,7 @@ package dev.shardlog.documents.mapping;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Failure;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Mappings {
-    public static final String INDEXES = "indexes/";
-    static final String TURN = "fields-turn";
+    public static final String INDEXES = ValueKey.INDEXES.text();
+    static final String TURN = ValueKey.FIELDS_TURN.text();
     static final String WIDENED = ".";
     static final String IGNORING = "..";
     static final String RESTATED = "..";
@@ -203,10 +204,10 @@ public final class Mappings {
 
     public static Map<String, Stored> storedFields(ClusterState state, String index) {
         // '0' follows '/', so this range holds every path, whatever character it starts with.
-        return state.values().subMap(fieldPrefix(index), "fields/" + index + "0");
+        return state.values().subMap(fieldPrefix(index), ValueKey.FIELDS.text() + index + "0");
     }
 
     static String fieldPrefix(String index) {
-        return "fields/" + index + "/";
+        return ValueKey.FIELDS.text() + index + "/";
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -35,10 +36,10 @@ public final class Names {
 
     static final String FULL =
             "the cluster has used " + MAX_NAMES + " names of indexes and aliases, which is the limit";
-    static final String NAMES = "names/";
-    public static final String CLEARING = "clearing/";
-    public static final String RETIRED = "retired/";
-    private static final String TURN = "names-turn";
+    static final String NAMES = ValueKey.NAMES.text();
+    public static final String CLEARING = ValueKey.CLEARING.text();
+    public static final String RETIRED = ValueKey.RETIRED.text();
+    private static final String TURN = ValueKey.NAMES_TURN.text();
 
     /** What nearly every name is. Each request looks its name up several times, so this one is not decoded. */
     private static final Name PLAIN = new Name(0, List.of());

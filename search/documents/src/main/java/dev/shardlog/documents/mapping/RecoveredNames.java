@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.log.Chain;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.ProducerId;
@@ -23,8 +24,8 @@ import java.util.TreeMap;
  * </pre>
  */
 public final class RecoveredNames {
-    private static final String IN_DOUBT = "deletions-in-doubt";
-    private static final String WITHOUT_DROPS = "servers-without-drops";
+    private static final String IN_DOUBT = ValueKey.DELETIONS_IN_DOUBT.text();
+    private static final String WITHOUT_DROPS = ValueKey.SERVERS_WITHOUT_DROPS.text();
 
     /** Where there may be drops whose deletion the recovered state lacks. */
     public enum LostDrops {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,7 @@ public record Shortages(List<Stretch> stretches) {
     /** The reason of a refusal for lack of indexes. */
     public static final String OF_INDEXES = "the cluster has " + Capacity.MAX_INDEXES + " indexes, which is the limit";
 
-    private static final String PREFIX = "shortages/";
+    private static final String PREFIX = ValueKey.SHORTAGES.text();
 
     /** Their names are stored. */
     public enum Kind {

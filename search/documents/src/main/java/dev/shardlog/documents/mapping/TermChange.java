@@ -2,6 +2,7 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
  * @param positions by shard. Every earlier write to those indexes lies below
  */
 record TermChange(List<String> indexes, long[] positions, long elapsedMillis) {
-    private static final String PREFIX = "term-changes/";
+    private static final String PREFIX = ValueKey.TERM_CHANGES.text();
 
     /** Longer than any idempotency key. */
     private static final Duration KEPT_FOR = Duration.ofMinutes(10);

@@ -3,6 +3,7 @@ package dev.shardlog.query.routing;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
@@ -25,8 +26,8 @@ import java.util.stream.Stream;
  * every index, so the metadata does not grow with the number of indexes.
  */
 public final class Refreshes {
-    private static final String COMMON = "refreshed";
-    private static final String OF_INDEX = COMMON + "/";
+    private static final String COMMON = ValueKey.COMMON_REFRESH.text();
+    private static final String OF_INDEX = ValueKey.REFRESHES.text();
     private static final int MOST_INDEXES = 32;
 
     private Refreshes() {}

@@ -1,8 +1,10 @@
 package dev.shardlog.cli.levels;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Gates;
 import dev.shardlog.runtime.Levels;
@@ -81,6 +83,17 @@ class FormatsTest {
         Pins.OF_CHECKOUT.check(
                 "rules.txt",
                 level -> Release.rulesAt(level) + "\n",
+                (pinned, now) -> assertThat(now).isEqualTo(pinned));
+    }
+
+    @Test
+    void aPinnedLevelKeepsTheKeysOfItsValues() {
+        Pins.OF_CHECKOUT.check(
+                "keys.txt",
+                level -> Gates.constantsAt(level, ValueKey.class).stream()
+                        .map(key -> ((ValueKey) key).text() + "\n")
+                        .sorted()
+                        .collect(joining()),
                 (pinned, now) -> assertThat(now).isEqualTo(pinned));
     }
 
