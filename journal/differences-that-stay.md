@@ -12,6 +12,8 @@ A model went through the manual's table of differences. [wrong-470](bugs/wrong-4
 | A negative fraction of a millisecond | Not tried. It moves a date before 1970 by 1 ms |
 | The parts of BM25 in `explain`, the types of errors | They would be features |
 
+A new difference can be OpenSearch's fault too: it has miscounted a `post_filter` on fields that are not indexed.
+
 | Suspicion | Verdict |
 |---|---|
 | The rest of [wrong-22](bugs/wrong-22.md) | It was reproduced later, and fixed |
