@@ -11,6 +11,7 @@ Files were rewritten only to free room, so a few dead bytes stayed for good ([wr
 
 **The period** is a quarter of the retention, a minute, or 30 minutes for each GB of the partition, whichever is longest. The last keeps rewriting near 0.56 MB/s a partition, whatever the retention. No write or search does more than before.
 A leader erases, and its followers take the result as they take any merge's.
+A snapshot's small files share packs, which outlive some of them. So once a period an upload sends them all again, also after the last write.
 
 **The bound,** for a retention R and a period P, without the minutes in which time is counted and snapshots wait:
 
