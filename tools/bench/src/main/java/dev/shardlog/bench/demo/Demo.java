@@ -175,12 +175,20 @@ public final class Demo {
             }
         }
         out.println();
-        line(
-                kept
-                        ? "The log went there and back under load, and no write was lost, doubled or reordered."
-                        : "A promise was BROKEN.");
+        boolean moved = report.orders().stream().allMatch(order -> Double.isFinite(order.doneS()));
+        line(conclusion(kept, moved));
         line("The cluster has been stopped and removed. 'shardlog up' starts one to keep.");
         return kept;
+    }
+
+    /** A switch that the next one overtakes breaks no promise, but then the demo has not shown what it is for. */
+    static String conclusion(boolean kept, boolean moved) {
+        if (!kept) {
+            return "A promise was BROKEN.";
+        }
+        return moved
+                ? "The log went there and back under load, and no write was lost, doubled or reordered."
+                : "No write was lost, doubled or reordered, but the switch to objects had NOT finished when the one back was due.";
     }
 
     private static long total(JsonNode hits) {
