@@ -86,6 +86,9 @@ public record Condition(
     /** The metadata leader adds it to a writer's figures: 1 once the writer has shown that it can take more shards. */
     public static final String FIT = "fit";
 
+    /** It adds this while a writer that has lost its shards again and again may have only so many. */
+    public static final String MOST_SHARDS = "most_shards";
+
     /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
     public static final String TABLES_FULL = "producer_tables_full";
 

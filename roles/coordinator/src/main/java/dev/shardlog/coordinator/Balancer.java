@@ -39,8 +39,11 @@ final class Balancer {
         final Deque<Shard> movableCool = new ArrayDeque<>();
         long hot;
         long weight;
+        /** How many more shards it may have. */
+        long room;
 
-        Hand(String writer, int[] weights) {
+        Hand(String writer, int[] weights, long mostShards) {
+            this.room = mostShards;
             this.writer = writer;
             this.weights = weights;
         }
@@ -53,6 +56,7 @@ final class Balancer {
         }
 
         void count(Shard shard, long sign) {
+            room -= sign;
             hot += weights[shard.number()] > 1 ? sign : 0;
             weight += sign * weights[shard.number()];
         }
@@ -61,7 +65,12 @@ final class Balancer {
     private Balancer() {}
 
     static boolean isEven(ClusterState state) {
-        return moves(state, writer -> true, (shard, heir) -> true).isEmpty();
+        return isEven(state, Map.of());
+    }
+
+    /** Whether it is as even as the writers' {@link Condition#MOST_SHARDS} allow. */
+    static boolean isEven(ClusterState state, Map<String, Condition> conditions) {
+        return moves(state, conditions, writer -> true, (shard, heir) -> true).isEmpty();
     }
 
     /** Only writers that the metadata leader has marked as {@link Condition#FIT} take part. */
@@ -69,15 +78,16 @@ final class Balancer {
             ClusterState state, Map<String, Condition> conditions, Predicate<Member> readsBucket) {
         List<MemberCommand.Assign.Move> moves = moves(
                 state,
-                writer -> conditions
-                                .getOrDefault(writer, Condition.STARTING)
-                                .figures()
-                                .getOrDefault(Condition.FIT, 0L)
-                        == 1,
+                conditions,
+                writer -> figure(conditions, writer, Condition.FIT, 0) == 1,
                 new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)
                         ::isQuick);
         List<MemberCommand.Assign.Move> due = paced(state, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
+    }
+
+    private static long figure(Map<String, Condition> conditions, String writer, String name, long unsaid) {
+        return conditions.getOrDefault(writer, Condition.STARTING).figures().getOrDefault(name, unsaid);
     }
 
     /** A shard that has never been written to has nothing to take over, and does not count. */
@@ -101,12 +111,13 @@ final class Balancer {
      * present writer may be the only one that can get it out of a dead backend.
      */
     private static List<MemberCommand.Assign.Move> moves(
-            ClusterState state, Predicate<String> trusted, BiPredicate<Shard, String> canTake) {
+            ClusterState state, Map<String, Condition> conditions, Predicate<String> trusted, BiPredicate<Shard, String> canTake) {
         int[] weights = Heat.weights(state);
         Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
                 .filter(writer -> writer.up() && !state.isHandingOver(writer.name()) && trusted.test(writer.name()))
-                .forEach(writer -> hands.put(writer.name(), new Hand(writer.name(), weights)));
+                .map(Member::name)
+                .forEach(writer -> hands.put(writer, new Hand(writer, weights, figure(conditions, writer, Condition.MOST_SHARDS, Integer.MAX_VALUE))));
         for (Shard shard : state.shards()) {
             Hand owner = hands.get(shard.owner());
             if (owner != null) {
@@ -150,7 +161,7 @@ final class Balancer {
                 return;
             }
             List<Hand> lighter = hands.stream()
-                    .filter(hand -> measure.applyAsLong(most) - measure.applyAsLong(hand) > 1)
+                    .filter(hand -> hand.room > 0 && measure.applyAsLong(most) - measure.applyAsLong(hand) > 1)
                     .sorted(order)
                     .toList();
             if (lighter.isEmpty()) {

@@ -55,7 +55,7 @@ public final class Coordinator {
     private final ReplicaMover mover;
     private final Pacer pacer;
 
-    /** What the nodes said when the balancer last had work. */
+    /** What the nodes said last, while the spread is uneven. */
     private Map<String, Condition> conditions = Map.of();
 
     /** @param tails {@code LogReader::tails} */
@@ -115,7 +115,9 @@ public final class Coordinator {
         Duty endingDrains = new Duty(Drainer::finish);
         Duty departures = new Duty(Departures::plan);
         loop.every(TICK, () -> {
-            if (!Balancer.isEven(metadata.state())) {
+            if (Balancer.isEven(metadata.state())) {
+                conditions = Map.of();
+            } else {
                 loop.detach(metadata.conditions().thenAccept(latest -> {
                     conditions = latest;
                     balancing.run();
@@ -165,7 +167,7 @@ public final class Coordinator {
         if (!departures.isEmpty()) {
             return String.join(", ", departures);
         }
-        if (!Balancer.isEven(metadata.state())) {
+        if (!Balancer.isEven(metadata.state(), conditions)) {
             return "an even spread of shards";
         }
         return drainer.trouble();

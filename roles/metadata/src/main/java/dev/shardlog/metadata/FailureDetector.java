@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The leader's judgement of which nodes run, from the {@link Heartbeats} that a majority of the members has had. A wrong verdict
@@ -43,6 +44,7 @@ final class FailureDetector {
     private final Consensus consensus;
     private final Feed feed;
     private final Heartbeats heartbeats;
+    private final Consumer<Member> beforeDown;
     private final Set<String> judging = new HashSet<>();
     private final Set<String> knocking = new HashSet<>();
 
@@ -51,7 +53,8 @@ final class FailureDetector {
 
     private final PauseWatch pauses;
 
-    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
+    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats, Consumer<Member> beforeDown) {
+        this.beforeDown = beforeDown;
         this.loop = loop;
         this.network = network;
         this.timings = loop.timings();
@@ -213,6 +216,9 @@ final class FailureDetector {
 
     private void judge(Member member, Liveness verdict) {
         if (judging.add(member.name())) {
+            if (verdict == Liveness.DOWN) {
+                beforeDown.accept(member);
+            }
             loop.detach(consensus
                     .commit(new MemberCommand.Judge(member.name(), member.incarnation(), verdict), null)
                     .whenComplete((applied, error) -> judging.remove(member.name())));

@@ -48,6 +48,8 @@ final class Fitness {
     /** A writer that has had a fault gets shards again only after a probation, or they would bounce. */
     private final PeerHealth<String> health;
 
+    private final SlowStart slowStart;
+
     /** The run of each writer that its standing is about. A restart is no relapse. */
     private final Map<String, Long> runs = new HashMap<>();
 
@@ -73,6 +75,7 @@ final class Fitness {
                 loop,
                 new PeerHealth.Policy(
                         timings.linkSilence(), 1, timings.knockGap(), FIRST_PROBATION, LONGEST_PROBATION));
+        this.slowStart = new SlowStart(loop);
         loop.everyExactly(tick, this::check);
     }
 
@@ -98,10 +101,29 @@ final class Fitness {
             if (writer.secluded()) {
                 problems.add("other writers cannot call it");
             }
-            annotated.computeIfPresent(
-                    writer.name(), (name, said) -> said.with(Map.of(Condition.FIT, fit ? 1L : 0L), problems));
+            Map<String, Long> figures = new TreeMap<>(Map.of(Condition.FIT, fit ? 1L : 0L));
+            if (fit && writer.isLimited()) {
+                figures.put(Condition.MOST_SHARDS, (long) writer.mostShards());
+            }
+            annotated.computeIfPresent(writer.name(), (name, said) -> said.with(figures, problems));
         }
         return annotated;
+    }
+
+    /**
+     * Call just before a node is judged down. That verdict gives a writer's shards to those with the fewest, which would be
+     * the ones that have just lost theirs. So better heirs are named first, and both commands commit together.
+     */
+    void bequeath(Member node) {
+        if (node.role() == Role.WRITER) {
+            // It may be up again before the next tick.
+            noteDown(node);
+            List<MemberCommand.Assign.Move> moves =
+                    new Handover(outlook(), timings, writers(), appends).pastTheLimited(node.name());
+            if (!moves.isEmpty()) {
+                loop.detach(consensus.commit(new MemberCommand.Assign(moves), null));
+            }
+        }
     }
 
     private List<String> dialProblems(Member node) {
@@ -123,18 +145,25 @@ final class Fitness {
             Long earlier = runs.put(writer.name(), writer.incarnation());
             if (earlier != null && earlier != writer.incarnation()) {
                 health.forget(writer.name());
+                slowStart.forget(writer.name());
                 health.suspect(writer.name(), "it has restarted");
             } else if (!writer.up() && !feed.state().hasLeft(writer.name())) {
-                health.suspect(writer.name(), "it is down");
+                noteDown(writer);
             } else if (!consensus.leads()) {
                 health.answered(writer.name());
             }
+            slowStart.watch(writer.name(), health.trusts(writer.name()));
         }
         if (consensus.leads()) {
             lead();
         } else {
             dials.clear();
         }
+    }
+
+    private void noteDown(Member writer) {
+        health.suspect(writer.name(), "it is down");
+        slowStart.lostShards(writer.name());
     }
 
     private void lead() {
@@ -160,6 +189,7 @@ final class Fitness {
                 health.answered(writer.name());
             }
         }
+        losses.keySet().forEach(slowStart::lostShards);
         if (!moves.isEmpty() && !moving) {
             writers.stream()
                     .filter(writer ->
@@ -198,6 +228,12 @@ final class Fitness {
     private List<Handover.Writer> writers() {
         List<Handover.Writer> writers = new ArrayList<>();
         Set<String> secluded = secluded();
+        Map<String, Integer> limits = slowStart.limits(
+                feed.state().members(Role.WRITER).stream()
+                        .filter(Member::up)
+                        .map(Member::name)
+                        .toList(),
+                feed.state().shards().size());
         for (Member writer : feed.state().members(Role.WRITER)) {
             Condition said = heartbeats.of(writer).condition();
             if (writer.up() && said != null) {
@@ -207,7 +243,8 @@ final class Fitness {
                         dialFailure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
                         secluded.contains(writer.name()),
                         isBeating(writer) && dials.answers(writer),
-                        health.trusts(writer.name())));
+                        health.trusts(writer.name()),
+                        limits.getOrDefault(writer.name(), Integer.MAX_VALUE)));
             }
         }
         return writers;

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which shards leave a writer that runs and cannot write. A shard moves only to a writer that has just shown that it
@@ -50,9 +52,14 @@ final class Handover {
      * @param secluded whether other writers cannot call it. Their own links may be at fault
      * @param alert whether it answers calls, and its condition is fresh
      * @param trusted whether it has had no fault lately
+     * @param mostShards what its {@link SlowStart} allows it. It gets more only if no other writer can take them
      */
     record Writer(
-            String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted) {
+            String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted, int mostShards) {
+        boolean isLimited() {
+            return mostShards < Integer.MAX_VALUE;
+        }
+
         Contact contact(String backend) {
             return condition.reach().contactWith(backend);
         }
@@ -107,22 +114,39 @@ final class Handover {
         if (troubled.isEmpty()) {
             return List.of();
         }
+        return deal(shard -> {
+            Writer owner = troubled.get(shard.owner());
+            return owner == null ? Stream.empty() : writers.stream().filter(heirsOf(shard, owner, isStuck.test(shard)));
+        });
+    }
+
+    /** Heirs for all shards of a dead writer, if any other writer is limited. */
+    List<Move> pastTheLimited(String dead) {
+        List<Writer> others = writers.stream()
+                .filter(writer -> !writer.name().equals(dead) && !state.isHandingOver(writer.name()))
+                .toList();
+        return others.stream().noneMatch(Writer::isLimited)
+                ? List.of()
+                : deal(shard -> shard.owner().equals(dead)
+                        ? others.stream().filter(heir -> heir.alert() && !heir.undialable())
+                        : Stream.empty());
+    }
+
+    /** Gives each shard to the best of its heirs, if it has any. */
+    private List<Move> deal(Function<Shard, Stream<Writer>> heirs) {
         Map<String, Integer> counts = new HashMap<>();
         state.shards().forEach(shard -> counts.merge(shard.owner(), 1, Integer::sum));
         List<Move> moves = new ArrayList<>();
         for (Shard shard : state.shards()) {
-            Writer owner = troubled.get(shard.owner());
-            if (owner != null) {
-                writers.stream()
-                        .filter(heirsOf(shard, owner, isStuck.test(shard)))
-                        .min(Comparator.comparing((Writer heir) -> !heir.trusted())
-                                .thenComparingLong(heir -> outlook.holdersMissed(shard, heir.name()))
-                                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
-                        .ifPresent(heir -> {
-                            counts.merge(heir.name(), 1, Integer::sum);
-                            moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
-                        });
-            }
+            heirs.apply(shard)
+                    .min(Comparator.comparing((Writer heir) -> !heir.trusted())
+                            .thenComparingLong(heir -> outlook.holdersMissed(shard, heir.name()))
+                            .thenComparing(heir -> counts.getOrDefault(heir.name(), 0) >= heir.mostShards())
+                            .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
+                    .ifPresent(heir -> {
+                        counts.merge(heir.name(), 1, Integer::sum);
+                        moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
+                    });
         }
         return moves;
     }

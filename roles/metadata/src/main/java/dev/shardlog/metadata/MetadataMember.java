@@ -281,7 +281,8 @@ public final class MetadataMember {
                     .filter(member -> !member.equals(self))
                     .toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
-            FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats);
+            Fitness fitness = new Fitness(scope, network, consensus, feed, heartbeats);
+            FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats, fitness::bequeath);
             running = new Running(
                     scope,
                     store,
@@ -290,7 +291,7 @@ public final class MetadataMember {
                     new Disputes(scope, consensus, feed),
                     heartbeats,
                     detector,
-                    new Fitness(scope, network, consensus, feed, heartbeats));
+fitness);
 
             var _ = new Reseater(scope, network, consensus, feed, seats.members());
             new Herald(scope, network, consensus, feed, seats.members()).startAfter(image.snapshot());

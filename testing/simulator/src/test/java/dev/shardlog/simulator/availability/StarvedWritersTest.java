@@ -1,0 +1,138 @@
+package dev.shardlog.simulator.availability;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.simulator.Scene;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SteadyWrites;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writers on machines that cannot carry their share of the shards, and look well once they are rid of them. */
+@Tag("slow")
+class StarvedWritersTest {
+    private static final int SHARE = 6;
+    private static final int BEARABLE = 2;
+    private static final Duration STALL = ofMillis(1200);
+
+    private Scene scene;
+    private SteadyWrites writes;
+
+    private void start(int seed, int writers) {
+        scene = new Scene(seed, new SimCluster.Shape(SHARE * writers, 3, 1, writers, 3, 1), BROKERS, 3);
+        scene.world.wires().skipEncoding();
+        writes = new SteadyWrites(scene.cluster, scene.clients, ofMillis(500));
+        scene.runMillis(6000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shardsStopGoingBackToWritersThatCannotCarryThem(int seed) {
+        start(seed, 9);
+        List.of("writer-1", "writer-2", "writer-3").forEach(this::starve);
+        scene.runMillis(60_000);
+        int before = takeovers();
+        int waits = 0;
+        for (int sample = 0; sample < 1200; sample++) {
+            scene.runMillis(100);
+            waits += (int) scene.clients.allShards().stream()
+                    .filter(shard -> writes.presentWait(shard).compareTo(ofMillis(100)) > 0)
+                    .count();
+        }
+        assertThat(takeovers() - before).as("takeovers in two minutes").isLessThanOrEqualTo(30);
+        assertThat(waits).as("tenths of a second for which a shard kept writes waiting").isLessThan(100);
+    }
+
+    @Test
+    void aWriterThatFailedTwiceGetsItsShareBackOneShardAtATime() {
+        start(1, 3);
+        pauseUntilItsShardsLeave("writer-1");
+        scene.cluster.awaitGreen();
+        assertThat(held("writer-1")).as("after one fault").isEqualTo(SHARE);
+
+        pauseUntilItsShardsLeave("writer-1");
+        for (int shards = 1; shards <= SHARE; shards++) {
+            long before = held("writer-1");
+            scene.until("another shard", () -> held("writer-1") > before);
+            scene.runMillis(2000);
+            assertThat(held("writer-1")).isEqualTo(shards);
+            scene.cluster.awaitGreen();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theShardsOfAFailedWriterPassOverOneThatIsEmptyForAReason(boolean dies) {
+        start(1, 6);
+        pauseUntilItsShardsLeave("writer-1");
+        scene.cluster.awaitGreen();
+        pauseUntilItsShardsLeave("writer-1");
+        scene.until("its first shard", () -> held("writer-1") > 0);
+        scene.runMillis(1000);
+
+        writes.forgetWaits();
+        scene.world.wires().drop(message -> dies ? message.from().equals("writer-2") : isCallTo("writer-2", message));
+        scene.runMillis(2000);
+        assertThat(held("writer-2")).isZero();
+        assertThat(held("writer-1")).isEqualTo(1);
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(ofSeconds(1));
+    }
+
+    @Test
+    void noWriterIsLeftWithOverTwiceItsShareForTheSakeOfTheOthers() {
+        start(1, 3);
+        for (int fault = 0; fault < 4; fault++) {
+            List.of("writer-1", "writer-2").forEach(this::pauseUntilItsShardsLeave);
+            scene.cluster.awaitGreen();
+        }
+        assertThat(scene.cluster.names(Role.WRITER)).allMatch(writer -> held(writer) <= 2 * SHARE);
+    }
+
+    private void pauseUntilItsShardsLeave(String writer) {
+        scene.cluster.node(writer).pause();
+        scene.until("its shards to leave", () -> held(writer) == 0);
+        scene.cluster.node(writer).resume();
+        scene.runMillis(1000);
+    }
+
+    /** While it has too many shards, its machine's network stalls every few seconds: for calls to it, or for everything. */
+    private void starve(String writer) {
+        scene.world.after(STALL.plusMillis(scene.world.random().nextInt(2000)), () -> {
+            if (held(writer) > BEARABLE) {
+                boolean wholly = scene.world.random().nextBoolean();
+                Wires.Rule stall = scene.world
+                        .wires()
+                        .hold(message -> wholly
+                                ? message.to().equals(writer) || message.from().equals(writer)
+                                : isCallTo(writer, message));
+                scene.world.after(STALL, stall::lift);
+            }
+            starve(writer);
+        });
+    }
+
+    private static boolean isCallTo(String writer, Wires.Message message) {
+        return !message.answer() && message.to().equals(writer);
+    }
+
+    private long held(String writer) {
+        return scene.cluster.state().shards().stream()
+                .filter(shard -> shard.owner().equals(writer))
+                .count();
+    }
+
+    private int takeovers() {
+        return scene.cluster.state().shards().stream()
+                .mapToInt(shard -> shard.chain().epoch())
+                .sum();
+    }
+}
