@@ -111,13 +111,21 @@ final class Balancer {
      * present writer may be the only one that can get it out of a dead backend.
      */
     private static List<MemberCommand.Assign.Move> moves(
-            ClusterState state, Map<String, Condition> conditions, Predicate<String> trusted, BiPredicate<Shard, String> canTake) {
+            ClusterState state,
+            Map<String, Condition> conditions,
+            Predicate<String> trusted,
+            BiPredicate<Shard, String> canTake) {
         int[] weights = Heat.weights(state);
         Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
                 .filter(writer -> writer.up() && !state.isHandingOver(writer.name()) && trusted.test(writer.name()))
                 .map(Member::name)
-                .forEach(writer -> hands.put(writer, new Hand(writer, weights, figure(conditions, writer, Condition.MOST_SHARDS, Integer.MAX_VALUE))));
+                .forEach(writer -> hands.put(
+                        writer,
+                        new Hand(
+                                writer,
+                                weights,
+                                figure(conditions, writer, Condition.MOST_SHARDS, Integer.MAX_VALUE))));
         for (Shard shard : state.shards()) {
             Hand owner = hands.get(shard.owner());
             if (owner != null) {

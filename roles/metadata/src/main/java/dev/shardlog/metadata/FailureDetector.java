@@ -53,7 +53,13 @@ final class FailureDetector {
 
     private final PauseWatch pauses;
 
-    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats, Consumer<Member> beforeDown) {
+    FailureDetector(
+            Loop loop,
+            Network network,
+            Consensus consensus,
+            Feed feed,
+            Heartbeats heartbeats,
+            Consumer<Member> beforeDown) {
         this.beforeDown = beforeDown;
         this.loop = loop;
         this.network = network;

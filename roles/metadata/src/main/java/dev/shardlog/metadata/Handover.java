@@ -55,7 +55,13 @@ final class Handover {
      * @param mostShards what its {@link SlowStart} allows it. It gets more only if no other writer can take them
      */
     record Writer(
-            String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted, int mostShards) {
+            String name,
+            Condition condition,
+            boolean undialable,
+            boolean secluded,
+            boolean alert,
+            boolean trusted,
+            int mostShards) {
         boolean isLimited() {
             return mostShards < Integer.MAX_VALUE;
         }

@@ -282,7 +282,8 @@ public final class MetadataMember {
                     .toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
             Fitness fitness = new Fitness(scope, network, consensus, feed, heartbeats);
-            FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats, fitness::bequeath);
+            FailureDetector detector =
+                    new FailureDetector(scope, network, consensus, feed, heartbeats, fitness::bequeath);
             running = new Running(
                     scope,
                     store,
@@ -291,7 +292,7 @@ public final class MetadataMember {
                     new Disputes(scope, consensus, feed),
                     heartbeats,
                     detector,
-fitness);
+                    fitness);
 
             var _ = new Reseater(scope, network, consensus, feed, seats.members());
             new Herald(scope, network, consensus, feed, seats.members()).startAfter(image.snapshot());

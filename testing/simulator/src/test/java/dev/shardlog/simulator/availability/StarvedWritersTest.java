@@ -49,7 +49,9 @@ class StarvedWritersTest {
                     .count();
         }
         assertThat(takeovers() - before).as("takeovers in two minutes").isLessThanOrEqualTo(30);
-        assertThat(waits).as("tenths of a second for which a shard kept writes waiting").isLessThan(100);
+        assertThat(waits)
+                .as("tenths of a second for which a shard kept writes waiting")
+                .isLessThan(100);
     }
 
     @Test
