@@ -281,9 +281,13 @@ public final class MetadataMember {
                     .filter(member -> !member.equals(self))
                     .toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
-            Fitness fitness = new Fitness(scope, network, consensus, feed, heartbeats);
-            FailureDetector detector =
-                    new FailureDetector(scope, network, consensus, feed, heartbeats, fitness::bequeath);
+            FailureDetector detector = new FailureDetector(
+                    scope,
+                    network,
+                    consensus,
+                    feed,
+                    heartbeats,
+                    down -> running().fitness().bequeath(down));
             running = new Running(
                     scope,
                     store,
@@ -292,7 +296,7 @@ public final class MetadataMember {
                     new Disputes(scope, consensus, feed),
                     heartbeats,
                     detector,
-                    fitness);
+                    new Fitness(scope, network, consensus, feed, heartbeats));
 
             var _ = new Reseater(scope, network, consensus, feed, seats.members());
             new Herald(scope, network, consensus, feed, seats.members()).startAfter(image.snapshot());
