@@ -36,7 +36,7 @@ final class Copy {
     }
 
     /** @param tails by shard, the end of the released writes when it was asked */
-    void hear(List<Progress> shards, Map<Integer, Long> tails, long nowNs) {
+    void hear(List<Progress> shards, Map<Integer, Long> tails, boolean limited, long nowNs) {
         long applied = 0;
         long indexed = 0;
         long unapplied = 0;
@@ -58,8 +58,8 @@ final class Copy {
         // An idle partition is not asked, and that time says nothing of its speed.
         long stepNs = Math.min(nowNs - heardNs, (rested ? FeedPacer.PERIOD.toNanos() : Long.MAX_VALUE));
         double stepS = (double) Math.max(1, stepNs) / 1e9;
-        applying.update(applied, unapplied, (busy ? 0.5 : 0) + (wasBusy ? 0.5 : 0), busy, stepS);
-        indexing.update(indexed, unindexed, 1, hasTextBacklog, stepS);
+        applying.update(applied, unapplied, (busy ? 0.5 : 0) + (wasBusy ? 0.5 : 0), busy, limited, stepS);
+        indexing.update(indexed, unindexed, 1, hasTextBacklog, limited, stepS);
         leastBacklog = recovering ? Math.min(leastBacklog, unapplied) : unapplied;
         recovering = shards.getFirst().recovering();
         fedNs = rested || busy || applied > 0 || unapplied == 0 ? nowNs : fedNs;

@@ -2,6 +2,7 @@ package dev.shardlog.writer.pacing;
 
 import dev.shardlog.reader.AskProgress.Progress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -176,7 +177,7 @@ public final class FeedCredit {
 
     /** @param tails by shard, the end of the released writes when the indexer was asked */
     void hear(String indexer, List<Progress> shards, Map<Integer, Long> tails, long nowNs) {
-        copies.computeIfAbsent(indexer, name -> new Copy(nowNs)).hear(shards, tails, nowNs);
+        copies.computeIfAbsent(indexer, name -> new Copy(nowNs)).hear(shards, tails, limited, nowNs);
         update(nowNs);
     }
 
@@ -294,13 +295,16 @@ public final class FeedCredit {
         updatedNs = nowNs;
     }
 
+    /** A copy that keeps up shows only the speed of the load, so one is left out only if it is both slower and further behind. */
     private List<Copy> serving(Function<Copy, Stage> stage) {
-        double best = sound.stream()
-                .mapToDouble(copy -> stage.apply(copy).usualSpeed())
-                .max()
-                .orElse(0);
+        Stage best = sound.stream()
+                .map(stage)
+                .max(Comparator.comparingDouble(Stage::usualSpeed))
+                .orElseThrow();
+        double least = (limited ? SHARE_TO_FOLLOW : SHARE_TO_BEGIN) * best.usualSpeed();
         return sound.stream()
-                .filter(copy -> stage.apply(copy).usualSpeed() >= (limited ? SHARE_TO_FOLLOW : SHARE_TO_BEGIN) * best)
+                .filter(copy -> stage.apply(copy).usualSpeed() >= least
+                        || stage.apply(copy).backlog() < best.backlog())
                 .toList();
     }
 

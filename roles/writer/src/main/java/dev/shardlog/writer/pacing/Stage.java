@@ -74,11 +74,16 @@ final class Stage {
         this.aimS = kind.aimS();
     }
 
-    /** @param counts whether slower feeds would shorten this backlog */
-    void update(long done, long waiting, double busyShare, boolean counts, double stepS) {
+    /**
+     * @param counts whether slower feeds would shorten this backlog
+     * @param limited whether feeds are. If not, time with nothing to do is a lull, which says nothing of its speed
+     */
+    void update(long done, long waiting, double busyShare, boolean counts, boolean limited, double stepS) {
         boolean wasSwamped = room() < 0;
-        recent.add(done, busyShare, stepS, kind.responseS());
-        lasting.add(done, busyShare, stepS, LONG_MEMORY_S);
+        if (limited || done + backlog + waiting > 0) {
+            recent.add(done, busyShare, stepS, kind.responseS());
+            lasting.add(done, busyShare, stepS, LONG_MEMORY_S);
+        }
         backlog = waiting;
         swampedS = wasSwamped && counts && room() < 0 ? swampedS + stepS : 0;
         adaptAim(stepS);

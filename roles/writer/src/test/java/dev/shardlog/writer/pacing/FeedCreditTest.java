@@ -42,7 +42,7 @@ class FeedCreditTest {
     private final FeedCredit credit = new FeedCredit(0);
     private final Replica first = new Replica("first");
     private final Replica second = new Replica("second");
-    private final List<Replica> replicas = List.of(first, second);
+    private final List<Replica> replicas = new ArrayList<>(List.of(first, second));
     private final List<Long> tails = new ArrayList<>();
     private final Random random = new Random(1);
     private long leastReportGapMs;
@@ -410,6 +410,32 @@ class FeedCreditTest {
         feed(SPEED * 7 / 10, 30);
         assertThat(turnedAway).isZero();
         assertThat(second.recovering).isFalse();
+    }
+
+    /** A copy with nothing to do shows no speed, and one that works off its backlog shows some. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSlowCopyThatIsFarBehindPacesNoFeedAfterALull(boolean inText) {
+        if (inText) {
+            second.indexesPerSecond = SPEED / 5;
+            second.roomForText = 5L * SPEED;
+        } else {
+            second.appliesPerSecond = SPEED / 5;
+        }
+        assertThat(feed(SPEED * 8 / 10, 60)).isEqualTo(SPEED * 8 / 10);
+        feed(0, 15);
+        assertThat(feed(SPEED * 8 / 10, 30)).isEqualTo(SPEED * 8 / 10);
+    }
+
+    @Test
+    void norDoesItOutvoteTwoCopiesThatKeepUpWithATrickle() {
+        replicas.add(new Replica("third"));
+        second.indexesPerSecond = SPEED / 5;
+        second.roomForText = 5L * SPEED;
+        feed(SPEED * 8 / 10, 60);
+        feed(LIGHT, 15);
+        feed(SPEED * 8 / 10, 30);
+        assertThat(turnedAway).isZero();
     }
 
     @Test
