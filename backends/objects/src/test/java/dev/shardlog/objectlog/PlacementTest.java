@@ -97,6 +97,23 @@ class PlacementTest {
         assertThat(inUse.get()).isEqualTo(uploaders);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 600, 6", "false, 600, 3", "true, 80, 3"})
+    void standbysUploadTooForALateServiceOnlyIfItsOwnMachineIsStarved(boolean isStarved, int putMillis, int uploaders) {
+        Scene six = new Scene(6, ObjectTuning.DEFAULT);
+        TestAppender appender = six.open(0);
+        six.write(1, appender);
+        SimBucket.Latency put = new SimBucket.Latency(putMillis, putMillis + 1);
+        six.bucket.setSpeed(new SimBucket.Speed(put, put, put, 0));
+        for (int turn = 0; turn < 15; turn++) {
+            appender.appendBlocks(1);
+            six.services.node("log-0").cpu().occupy(isStarved ? 90_000_000 : 0);
+            six.pass(100);
+        }
+        assertThat(IntStream.range(0, 60).mapToObj(six::placed).distinct()).hasSize(uploaders);
+        six.until("confirmation", appender::allDurable);
+    }
+
     @Test
     void aWriterLeavesASilentServiceWithin400MillisAndReturnsSlowly() {
         TestAppender appender = scene.open(0);

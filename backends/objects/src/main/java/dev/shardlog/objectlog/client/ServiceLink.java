@@ -33,6 +33,9 @@ public final class ServiceLink {
 
     private static final Duration OVERLOADED_AFTER = Duration.ofSeconds(2);
 
+    /** Soon enough to come before the writer leaves the backend. */
+    private static final Duration LATE_FOR = Duration.ofMillis(250);
+
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
 
@@ -62,6 +65,7 @@ public final class ServiceLink {
     private int backoffMs = MIN_BACKOFF_MS;
     private long refusedAtNs;
     private long keptUpAtNs;
+    private long timelyAtNs;
 
     private long lastWaitNs;
     private boolean backingOff;
@@ -72,6 +76,7 @@ public final class ServiceLink {
         this.sender = loop.random().nextLong();
         this.refusedAtNs = loop.nowNs() - PUSHED_BACK_FOR.toNanos();
         this.keptUpAtNs = loop.nowNs();
+        this.timelyAtNs = loop.awakeNs();
         this.loop = loop;
         this.network = network;
         this.holder = holder;
@@ -103,9 +108,12 @@ public final class ServiceLink {
         return inFlightBytes >= windowBytes || !loop.hasElapsed(refusedAtNs, PUSHED_BACK_FOR);
     }
 
-    /** Whether that has lasted, while the service went on confirming. An outage of the store does not count. */
+    /**
+     * Whether that has lasted while the service went on confirming, or it confirms late and is short of time itself. An outage of the
+     * store does not count.
+     */
     public boolean isOverloaded() {
-        return loop.hasElapsed(keptUpAtNs, OVERLOADED_AFTER);
+        return loop.hasElapsed(keptUpAtNs, OVERLOADED_AFTER) || loop.hasBeenAwake(timelyAtNs, LATE_FOR);
     }
 
     /** Whether nothing uses the link, and nothing that it has learned still matters. */
@@ -170,8 +178,14 @@ public final class ServiceLink {
     }
 
     public void tick() {
-        if (!isPushedBack() || progressNs < loop.nowNs() - PUSHED_BACK_FOR.toNanos()) {
+        boolean confirms = progressNs >= loop.nowNs() - PUSHED_BACK_FOR.toNanos();
+        if (!confirms || !isPushedBack()) {
             keptUpAtNs = loop.nowNs();
+        }
+        boolean isLate =
+                inFlightBytes > 0 && lastWaitNs >= loop.timings().slowAppend().toNanos();
+        if (!confirms || !isLate || !health.isShortOfTime(holder)) {
+            timelyAtNs = loop.awakeNs();
         }
         health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
         if (!health.answers(holder)) {
