@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that run searches, one for each core. Each token has a queue, and the queues share the workers' time evenly. What
+ * The workers that run searches, about one for each core. Each token has a queue, and the queues share the workers' time evenly. What
  * finds no worker waits here and not in the kernel, so the gateways hear of it at once. See journal/one-pool-one-score.md.
  *
  * <p>They share the cores evenly with inverting and merging, and all three give way to the loops and to applying.
