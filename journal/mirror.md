@@ -65,7 +65,7 @@ The old cluster is not stopped by the fence, only told. That allows a drill besi
 
 ## What the lag cannot know
 
-A bucket that loses objects makes it wrong until that is seen. An emptied one is seen at the next mark, and a single object within two listings of its shard, which is 10 minutes at most. The lag is then void until all is copied again.
+A step back of the date once [lowered it](bugs/wrong-1622.md). A bucket that loses objects [makes it wrong](bugs/wrong-1621.md) until that is seen. An emptied one is seen at the next mark, and a single object within two listings of its shard, which is 10 minutes at most. The lag is then void until all is copied again.
 `promote` checks that everything exists, but reads nothing back. A snapshot's pack that is damaged in the first bucket is copied as it is.
 
 ## Measured

@@ -1,6 +1,6 @@
 # loss-1040: after the cluster's date is set back, a later write can still choose a new field's type
 
-**Narrowed, and still open.** **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
+**Fixed** from level 5, but for [loss-1620](loss-1620.md). **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
 
 **How it showed.** Every clock is set back. Of two unapplied writes that give one new field different types, the later can win. The earlier is then rejected, on record.
 After a step of 120 s, that was 7 of 100 pairs with no other fault, 12 of 40 with the indexers paused, and 17 of 40 after a takeover as well. Health was green before the takeover.
@@ -36,13 +36,23 @@ It left the seconds after a step, and a lead that only a shard's log knew after 
 |---|---|
 | Log the cluster's time, which was the plan | It falls within a shard at the step. Writes on either side would be in the wrong order, and two could wait for each other |
 | Each shard rounds its lead up to a shared grid | Two shards can lie on either side of a line, and an idle shard that is taken over knows of no lead |
-| The metadata keeps a ceiling for the time | Would cover what is left, but needs a commit now and then for ever, and writes would have to stop at the ceiling while the metadata is down |
 | Writers know each write's fields | Needs no clock, but they would parse every document |
 
-**What is left.** All nodes stop, and start with a date that is behind the logs. Until some writer has read shard A, nothing that runs knows how late A's last write was, so a write to B can be placed before it.
-Only that ceiling, or having B wait for A, could tell. It matters if A's write is unapplied and the two disagree on a new field. By reading, a writer that misses the news of a jump is also behind for up to 2 s.
+**That left** a full stop, and a start with a date that is behind the logs. Until some writer had read shard A, nothing that ran knew how late A's last write was, so a write to B could be placed before it.
 
-**Tests.** In `FieldOrderTest`, `alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` failed before this fix.
-`alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart` shows what is left. On real processes a tester, a model, stepped every clock back and forward amid 420 such pairs, with a paused indexer, a takeover and a full restart. None was rejected. What is left was not tried.
+**The ceiling** ends that (`OrderCeiling`, `OrderKeeper`). We had rejected one, since writes would stop at it while the metadata is down. That assumed a near ceiling, as a date needs. But this time is shown nowhere, so its ceiling can be 60 days ahead.
+A writer that hears the time from no node commits a new ceiling, starts from the old one, and tells the other writers before it opens a shard. Any writer renews it halfway. No write ever waits for it.
+
+| Not built | Why |
+|---|---|
+| Wait for all shards, if a start finds the date behind something durable | Nothing durable but the logs has the last write's time, so a small step would pass. One broken shard would stop all |
+| Derive the start from the writers' joins | Each restart of one writer would be a jump, which a cut-off writer misses |
+| A ceiling that is years ahead | A lone node that restarts in a loop would use up 63 bits in weeks |
+
+**Its cost.** After a full stop, the first takeovers wait for one commit and two rounds of questions, each up to 0.25 s if a node is silent. Then there is one commit a month.
+The ceiling is passed only if writes go on through an outage of the metadata of 30 days. After that, or if recovered metadata lacks the last start, the date decides as before.
+
+**Tests.** In `FieldOrderTest`, `alsoBeforeTheWritersHaveHeardFromEachOtherOfTheStep` and `alsoAfterAllNodesHaveRestartedWhileTheTimestampsAreAheadOfTheDate` failed before the second time, and
+`alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart` before the ceiling. On real processes, before the ceiling, a tester (a model) stepped every clock back and forward amid 420 such pairs, with a paused indexer, a takeover and a full restart. None was rejected.
 
 **On real processes,** a tester (a model) found that with the slow time one wrong host could leave a mark on a new cluster: [wrong-1281](wrong-1281.md). With that fix, a wrong host that started first left none, also with three members or after a full stop. A clock that goes wrong in a running cluster was only read.

@@ -106,6 +106,16 @@ public interface Metadata {
         return Math.max(atLeastMicros, nowMicros());
     }
 
+    /** The same time, if this node has heard it, and otherwise {@link Long#MIN_VALUE}. Any thread may call. */
+    default long heardOrderMicros() {
+        return Long.MIN_VALUE;
+    }
+
+    /** Exchanges that time with the writers and the sources of clocks. It waits only briefly for one that is silent, and never fails. */
+    default CompletableFuture<Done> shareOrder() {
+        return Done.now();
+    }
+
     /** Whether other nodes' clocks have been read. No write should be dated before that. */
     boolean knowsTime();
 

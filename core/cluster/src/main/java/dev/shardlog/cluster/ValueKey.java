@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.runtime.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ public enum ValueKey {
     SEGMENT_AGES("elapsed/open/"),
     IDLE_TIMES("idle-time/"),
     WRONG_DATES("wrong-dates"),
+    @Since(OrderCeiling.LEVEL)
+    ORDER_CEILING("order-ceiling"),
 
     // How far the log reaches
     STORED_TAILS("tails", Trait.OF_THESE_NODES),

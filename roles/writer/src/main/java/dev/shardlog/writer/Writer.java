@@ -54,6 +54,7 @@ import dev.shardlog.writer.shard.OwnedShard;
 import dev.shardlog.writer.shard.OwnedShards;
 import dev.shardlog.writer.tail.TailCache;
 import dev.shardlog.writer.tail.TailServer;
+import dev.shardlog.writer.takeover.OrderKeeper;
 import dev.shardlog.writer.takeover.TailProbe;
 import dev.shardlog.writer.takeover.Takeovers;
 import dev.shardlog.writer.takeover.WitnessPoll;
@@ -99,6 +100,7 @@ public final class Writer {
     private final SegmentPolicy steering;
     private final Linker linker;
     private final DateWatch dates;
+    private final OrderKeeper order;
     private final FeedPacer pacer;
     private final WriteBudget budget;
     private final Intake intake;
@@ -137,6 +139,7 @@ public final class Writer {
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
+        this.order = new OrderKeeper(loop, metadata);
         this.pacer = new FeedPacer(loop, network, metadata, shards);
         this.budget = new WriteBudget(shards, contacts, new PlaceTrials(loop, backends), tuning.unreleasedBytes());
         this.intake = new Intake(loop, metadata, shards, budget, pacer, tuning);
@@ -154,6 +157,7 @@ public final class Writer {
                 sightings,
                 new WitnessPoll(loop, network, metadata),
                 tables,
+                order,
                 new Events());
         this.beat = new Beat(loop);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
@@ -289,6 +293,7 @@ public final class Writer {
         outages.watch();
         budget.watch();
         dates.check();
+        order.watch();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()
                 .filter(shard -> shard.writableLog() == null)

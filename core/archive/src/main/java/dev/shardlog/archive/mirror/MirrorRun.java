@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.MirrorProgress;
+import dev.shardlog.cluster.OrderCeiling;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Erasure;
@@ -37,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * its date. Only then is anything deleted. Snapshots are copied meanwhile.
  */
 final class MirrorRun {
-    /** Clocks differ a little, and the lag must not be too low. */
-    private static final long CLOCK_SLACK_MICROS = 100_000;
-
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(5);
     private static final Duration LONGEST_TIDY_PERIOD = Duration.ofMinutes(5);
@@ -47,7 +45,8 @@ final class MirrorRun {
     private static final int KEYS_PER_DELETE = 1000;
 
     /** A mark whose log is being copied. It has no hold if its snapshots are not enough to start from. */
-    private record Round(MirrorMark mark, MirrorProgress.@Nullable Hold hold, long beganNs, List<String> doomed) {}
+    private record Round(
+            MirrorMark mark, MirrorProgress.@Nullable Hold hold, long beganNs, long orderMicros, List<String> doomed) {}
 
     private record Pending(Round round, MirrorMarks.Encoded encoded) {}
 
@@ -178,7 +177,7 @@ final class MirrorRun {
     }
 
     private static Round withoutHold(Round round) {
-        return new Round(round.mark(), null, round.beganNs(), List.of());
+        return new Round(round.mark(), null, round.beganNs(), round.orderMicros(), List.of());
     }
 
     private CompletableFuture<?> commit(MirrorProgress next, ClusterState seen) {
@@ -190,11 +189,13 @@ final class MirrorRun {
 
     /** It tries for a cut during which no name has changed, so that the log has no write to an index that the state lacks. */
     private CompletableFuture<Round> cut(int attempts) {
-        if (!metadata.knowsTime()) {
+        boolean countsOrder = OrderCeiling.isKeptIn(metadata.state());
+        long orderMicros = countsOrder ? metadata.heardOrderMicros() : 0;
+        if (!metadata.knowsTime() || orderMicros < 0) {
             return failedFuture(Failure.retryable("this node does not know the cluster's time yet"));
         }
         long beganNs = loop.nowNs();
-        long asOfMicros = metadata.nowMicros() - CLOCK_SLACK_MICROS;
+        long asOfMicros = metadata.nowMicros() - MirrorProgress.CLOCK_SLACK_MICROS;
         return metadata.sync().thenCompose(synced -> {
             ClusterState state = metadata.state();
             Optional<MirroredSnapshots.Choice> choice = snapshots.choose(state);
@@ -215,7 +216,7 @@ final class MirrorRun {
                                         .toList(),
                                 chosen.currentMillis().orElse(ElapsedTime.millis(state))))
                         .orElse(null);
-                return completedFuture(new Round(mark, hold, beganNs, unnamed));
+                return completedFuture(new Round(mark, hold, beganNs, orderMicros, unnamed));
             });
         });
     }
@@ -255,8 +256,11 @@ final class MirrorRun {
             MirrorProgress.Hold hold = hasLostAny ? null : mark.round().hold();
             return commit(
                     hold == null
-                            ? progress.marked(0, progress.hold())
-                            : progress.marked(mark.round().mark().asOfMicros(), hold),
+                            ? progress.marked(0, 0, progress.hold())
+                            : progress.marked(
+                                    mark.round().mark().asOfMicros(),
+                                    mark.round().orderMicros(),
+                                    hold),
                     state);
         });
     }

@@ -4,6 +4,8 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -65,6 +67,9 @@ public final class ClusterClock {
 
     /** How long a node that reaches only two clocks, which differ, waits for a third, in a cluster of one or two hosts. */
     private static final Duration TIE_PATIENCE = Duration.ofSeconds(3);
+
+    /** How long the first takeovers after a full stop wait for a node that does not answer. */
+    private static final Duration ORDER_PATIENCE = Duration.ofMillis(250);
 
     /** Clocks this close agree. */
     private static final long AGREES_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -133,20 +138,35 @@ public final class ClusterClock {
             return known;
         }
         order.raiseTo(known == OrderClock.UNSET ? Math.max(atLeastMicros, nowMicros()) : atLeastMicros);
-        loop.execute(this::announceOrder);
+        loop.execute(() -> loop.detach(shareOrder()));
+        return order.nowMicros();
+    }
+
+    long heardOrderMicros() {
         return order.nowMicros();
     }
 
     /** Other writers would otherwise hear of a jump only after two rounds of readings. */
-    private void announceOrder() {
+    CompletableFuture<Done> shareOrder() {
         Collection<Member> members = state.get().members().values();
-        Stream.concat(sources(members).stream(), members.stream().filter(member -> member.role() == Role.WRITER))
+        List<CompletableFuture<Done>> calls = Stream.concat(
+                        sources(members).stream(), members.stream().filter(member -> member.role() == Role.WRITER))
                 .filter(member -> !member.name().equals(self))
                 .distinct()
-                .forEach(member -> loop.when(
-                        network.call(member.address(), new ReadClock(order.nowMicros()), LONGEST_ROUND_TRIP),
-                        times -> order.hear(times.orderMicros()),
-                        silent -> {}));
+                .map(this::shareOrderWith)
+                .toList();
+        return Futures.all(calls).thenApply(all -> Done.DONE);
+    }
+
+    private CompletableFuture<Done> shareOrderWith(Member member) {
+        CompletableFuture<Done> waited = new CompletableFuture<>();
+        Runnable end = () -> waited.complete(Done.DONE);
+        loop.after(
+                network.call(member.address(), new ReadClock(order.nowMicros()), LONGEST_ROUND_TRIP)
+                        .thenAccept(times -> order.hear(times.orderMicros())),
+                end);
+        loop.schedule(member.up() ? ORDER_PATIENCE : Duration.ZERO, end);
+        return waited;
     }
 
     private Times times() {

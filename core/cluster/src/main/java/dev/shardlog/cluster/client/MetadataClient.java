@@ -270,6 +270,16 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
+    public long heardOrderMicros() {
+        return clock.heardOrderMicros();
+    }
+
+    @Override
+    public CompletableFuture<Done> shareOrder() {
+        return clock.shareOrder();
+    }
+
+    @Override
     public boolean knowsTime() {
         return clock.isSet();
     }

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * The time that orders writes across shards. It is no date: it goes on from the latest that any node has shown, by the monotonic
  * clock, so no step of a wall clock moves it, and a jump forward does no harm. Any thread may call.
  *
- * <p>After all nodes have stopped it starts again from the date, or from the logs if they are ahead. It runs at half speed so that
- * they seldom are.
+ * <p>After all nodes have stopped it starts again from the {@link dev.shardlog.cluster.OrderCeiling}. Below that record's level it starts
+ * from the date, or from the logs if they are ahead. It runs at half speed so that they seldom are.
  */
 final class OrderClock {
     static final long UNSET = Long.MIN_VALUE;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     cannot pass on
  * @param metadataWaits what the metadata members wait for, which is asked only then too
  * @param obstacles for each backend that cannot take writes, why not
+ * @param orderMicros as in {@link dev.shardlog.cluster.Metadata#heardOrderMicros}
  */
 public record Survey(
         ClusterState state,
@@ -28,4 +29,5 @@ public record Survey(
         Map<String, List<Integer>> unwritable,
         Map<Address, String> metadataWaits,
         Map<String, String> obstacles,
-        long atMicros) {}
+        long atMicros,
+        long orderMicros) {}

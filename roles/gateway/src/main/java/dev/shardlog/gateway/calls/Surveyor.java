@@ -100,6 +100,10 @@ public final class Surveyor {
         return nowMicros();
     }
 
+    public long orderMicros() {
+        return metadata.heardOrderMicros();
+    }
+
     /** Never fails. */
     public CompletableFuture<Survey> survey() {
         CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();
@@ -124,7 +128,8 @@ public final class Surveyor {
                             unwritable.join(),
                             waits.join().orElse(Map.of()),
                             obstacles(state),
-                            nowMicros()));
+                            nowMicros(),
+                            orderMicros()));
         });
     }
 

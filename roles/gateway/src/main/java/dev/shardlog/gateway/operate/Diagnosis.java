@@ -97,7 +97,7 @@ final class Diagnosis {
     }
 
     private Optional<MirrorView> mirror() {
-        return MirrorHealth.of(state, conditions(), survey.atMicros());
+        return MirrorHealth.of(state, conditions(), survey.atMicros(), survey.orderMicros());
     }
 
     private Switching.BackendView view(BackendSpec backend) {

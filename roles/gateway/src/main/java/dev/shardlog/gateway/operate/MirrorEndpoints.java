@@ -54,8 +54,9 @@ public final class MirrorEndpoints {
                         throw failure.isTransient() ? Failure.retryable(why) : Failure.invalid(why);
                     })
                     .thenCompose(tried -> operators.commit(call, Mirror.turnOn(state, tried)))
-                    .thenApply(after -> Replies.ok(MirrorHealth.of(after, Map.of(), surveyor.nowMicros())
-                            .orElseThrow(() -> Failure.conflict("the mirror has been turned off again"))));
+                    .thenApply(after ->
+                            Replies.ok(MirrorHealth.of(after, Map.of(), surveyor.nowMicros(), surveyor.orderMicros())
+                                    .orElseThrow(() -> Failure.conflict("the mirror has been turned off again"))));
         });
     }
 

@@ -6,8 +6,11 @@ import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.MirrorProgress;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What health says of the {@link Mirror}. */
 final class MirrorHealth {
@@ -16,20 +19,21 @@ final class MirrorHealth {
 
     private MirrorHealth() {}
 
-    /** Empty while it is off. The cluster's time can step back, so the keeper's own count stands if it is higher. */
-    static Optional<MirrorView> of(ClusterState state, Map<String, Condition> conditions, long nowMicros) {
+    /** Empty while it is off. A mark of level 4 has only its date, which can step back, so the keeper's own count stands if it is higher. */
+    static Optional<MirrorView> of(
+            ClusterState state, Map<String, Condition> conditions, long nowMicros, long orderMicros) {
         return Mirror.of(state).map(mirror -> {
             MirrorProgress progress = MirrorProgress.of(state);
-            long datedMillis = Math.ceilDiv(nowMicros - progress.wholeAsOfMicros(), 1000);
+            OptionalLong ageMicros = progress.lagMicros(state, nowMicros, orderMicros);
             long countedMillis = conditions
                     .getOrDefault(progress.claim().node(), Condition.STARTING)
                     .figures()
                     .getOrDefault(Condition.MIRROR_LAG_MILLIS, -1L);
-            long lagMillis = Math.max(datedMillis, countedMillis);
+            long lagMillis = Math.max(Math.ceilDiv(ageMicros.orElse(0), 1000), countedMillis);
             return new MirrorView(
                     mirror.bucket(),
                     mirror.folder(),
-                    progress.wholeAsOfMicros() == 0 || lagMillis < 0 ? null : lagMillis,
+                    ageMicros.isEmpty() || lagMillis < 0 ? null : lagMillis,
                     progress.promoted(),
                     progress.holdsCleanup(state));
         });
@@ -51,9 +55,18 @@ final class MirrorHealth {
         }
         return Optional.of(
                 subject
-                        + (lagMillis == null ? " is not whole yet" : " is " + lagMillis / 1000 + " s behind")
+                        + (lagMillis == null
+                                ? whyNoLag(MirrorProgress.of(state))
+                                : " is " + lagMillis / 1000 + " s behind")
                         + (mirror.holdsCleanup()
                                 ? ""
                                 : ". Cleanup no longer waits for it, so it must start anew from later snapshots, which it does by itself"));
+    }
+
+    private static String whyNoLag(MirrorProgress progress) {
+        return progress.wholeAsOfMicros() == 0
+                ? " is not whole yet"
+                : " has the writes from before " + Instant.EPOCH.plus(progress.wholeAsOfMicros(), ChronoUnit.MICROS)
+                        + ". After a full stop or a step of the date, its lag is unknown until its next mark";
     }
 }

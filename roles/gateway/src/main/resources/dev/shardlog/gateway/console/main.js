@@ -53,7 +53,7 @@ function describeMirror({ mirror }) {
     return "";
   }
   const lag = mirror.lag_millis ?? null;
-  return `mirror ${mirror.bucket}: ${lag === null ? "not whole yet" : `${Math.ceil(lag / 1000)} s behind`}`;
+  return `mirror ${mirror.bucket}: ${lag === null ? "no known lag" : `${Math.ceil(lag / 1000)} s behind`}`;
 }
 
 function draw(status) {

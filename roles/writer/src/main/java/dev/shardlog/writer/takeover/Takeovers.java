@@ -58,6 +58,7 @@ public final class Takeovers {
     private final WitnessPoll witnesses;
     private final BrokerTails brokerTails;
     private final TableBudget tables;
+    private final OrderKeeper order;
     private final LogOwner events;
     private int pausing;
 
@@ -70,8 +71,10 @@ public final class Takeovers {
             TailProbe sightings,
             WitnessPoll witnesses,
             TableBudget tables,
+            OrderKeeper order,
             LogOwner events) {
         this.tables = tables;
+        this.order = order;
         this.loop = loop;
         this.metadata = metadata;
         this.chains = chains;
@@ -114,7 +117,7 @@ public final class Takeovers {
         if (owned.phase() == OwnedShard.Phase.CLOSED) {
             return;
         }
-        if (!metadata.knowsTime()) {
+        if (!metadata.knowsTime() || !order.learn()) {
             owned.waitFor("other nodes' clocks, to learn the cluster's time");
             loop.schedule(PAUSE, () -> takeOver(owned));
             return;

@@ -7,10 +7,14 @@ import dev.shardlog.broker.SealSegment;
 import dev.shardlog.broker.SealShard;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.OrderCeiling;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.ClusterClock.ReadClock;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
@@ -158,24 +162,81 @@ class FieldOrderTest {
         assertEarlierTypes();
     }
 
-    @Test
-    @KnownBug(id = "loss-1040", failsWith = "the documents")
-    void alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void alsoBeforeAnyWriterHasReadTheEarlierWritesShardSinceSuchAStart(int earlierStarts) {
+        for (int start = 0; start < earlierStarts; start++) {
+            cluster.names().forEach(name -> cluster.node(name).kill());
+            cluster.names().forEach(cluster::reboot);
+            cluster.awaitGreen();
+        }
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).kill());
         send(Write.upsert("shop", idIn(0), "{}"));
         world.runFor(Duration.ofSeconds(60));
         send(Write.upsert("shop", idIn(0), sized(0, "\"XL\"")));
         cluster.names().forEach(name -> cluster.node(name).kill());
         cluster.names().forEach(name -> cluster.skewClock(name, Duration.ofHours(-1)));
-        Wires.Rule unread = world.wires()
-                .drop(message -> (message.request() instanceof SealShard seal && seal.shard() == 0)
-                        || (message.request() instanceof SealSegment one
-                                && one.segment().shard() == 0));
+        Wires.Rule unread = keepUnsealed(0);
         cluster.names().forEach(cluster::reboot);
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         send(Write.upsert("shop", idIn(1), sized(0, "42")));
         unread.lift();
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
+        cluster.awaitGreen();
+        assertThat(count()).as("the documents").isEqualTo(3);
+    }
+
+    @Test
+    void theCeilingMovesOnBeforeTheOrderReachesIt() {
+        OrderCeiling first = OrderCeiling.of(cluster.state());
+        ReadClock jump = new ReadClock(first.ceilingMicros() - 60_000_000);
+        Address writer = cluster.state().members().get("writer-1").address();
+        world.await(world.start("reader").network().call(writer, jump, Duration.ofSeconds(1)));
+        world.runFor(Duration.ofSeconds(1));
+
+        OrderCeiling next = OrderCeiling.of(cluster.state());
+        assertThat(next.startMicros()).isEqualTo(first.startMicros());
+        assertThat(next.isNear(first.ceilingMicros())).isFalse();
+    }
+
+    @Test
+    void writersThatRestartGoOnFromWhatOtherNodesRemember() {
+        OrderCeiling first = OrderCeiling.of(cluster.state());
+        cluster.names(Role.WRITER).forEach(name -> cluster.node(name).kill());
+        cluster.names(Role.WRITER).forEach(cluster::reboot);
+        whilePaused(cluster.names(Role.INDEXER), this::sendPairs);
+        assertEarlierTypes();
+        assertThat(OrderCeiling.of(cluster.state())).isEqualTo(first);
+    }
+
+    @Test
+    @KnownBug(id = "loss-1620", failsWith = "the documents")
+    void alsoIfEveryNodeThatRemembersTheOrderIsCutOffFromThoseThatRestart() {
+        String kept = cluster.state().shard(0).owner();
+        int other = cluster.state().shards().stream()
+                .filter(shard -> !shard.owner().equals(kept))
+                .findFirst()
+                .orElseThrow()
+                .number();
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).kill());
+        send(Write.upsert("shop", idIn(0), "{}"));
+        Wires.Rule unread = keepUnsealed(0);
+        List<String> others = cluster.names(Role.METADATA, Role.WRITER, Role.INDEXER, Role.COORDINATOR).stream()
+                .filter(name -> !name.equals(kept))
+                .toList();
+        Wires.Rule cut = world.wires()
+                .drop(message -> message.request() instanceof ReadClock
+                        ? others.contains(message.from()) != others.contains(message.to())
+                        : List.of(message.from(), message.to()).contains(kept)
+                                && message.request().getClass().getEnclosingClass() == MetadataProtocol.class);
+        others.forEach(name -> cluster.node(name).kill());
+        others.forEach(cluster::reboot);
+        whilePaused(cluster.names(Role.INDEXER), () -> {
+            send(Write.upsert("shop", idIn(other), sized(0, "\"XL\"")));
+            send(Write.upsert("shop", idIn(0), sized(0, "42")));
+            unread.lift();
+            cut.lift();
+        });
         cluster.awaitGreen();
         assertThat(count()).as("the documents").isEqualTo(3);
     }
@@ -270,6 +331,13 @@ class FieldOrderTest {
     private void assertEarlierTypes() {
         assertThat(count()).as("the documents").isEqualTo(2 * PAIRS);
         IntStream.range(0, PAIRS).forEach(n -> assertThat(typeOf("size" + n)).isEqualTo(n % 5 == 0 ? "long" : "text"));
+    }
+
+    private Wires.Rule keepUnsealed(int shard) {
+        return world.wires()
+                .drop(message -> (message.request() instanceof SealShard seal && seal.shard() == shard)
+                        || (message.request() instanceof SealSegment one
+                                && one.segment().shard() == shard));
     }
 
     private void whilePaused(List<String> indexers, Runnable writes) {

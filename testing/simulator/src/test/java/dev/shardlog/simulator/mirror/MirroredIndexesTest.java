@@ -6,10 +6,12 @@ import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.MirrorPromotion;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.jobs.JobScene;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import java.time.Duration;
@@ -78,6 +80,55 @@ class MirroredIndexesTest {
         assertThat(scene.ask("PUT /_cluster/mirror", "{}").get("promoted").booleanValue())
                 .isFalse();
         assertThat(health().get("status").asString()).isNotEqualTo("red");
+    }
+
+    private void setDatesBack(Duration step) {
+        scene.cluster.names().forEach(name -> scene.cluster.skewClock(name, step.negated()));
+    }
+
+    @Test
+    void aStepBackOfTheDateLowersNoLagWhileNoServiceCopies() {
+        begin(Duration.ofHours(1));
+        mirror.awaitWhole();
+        scene.cluster.keepOff(scene.cluster.names(Role.OBJECT_LOG));
+        scene.world.runFor(Duration.ofSeconds(40));
+        setDatesBack(Duration.ofSeconds(30));
+        scene.cluster.names(Role.WRITER, Role.INDEXER).forEach(scene.cluster::reboot);
+        scene.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(health().get("mirror_lag_millis").longValue()).isBetween(50_000L, 56_000L);
+    }
+
+    @Test
+    void afterAFullStopTheLagIsUnknownUntilTheNextMark() {
+        begin(Duration.ofHours(1));
+        mirror.awaitWhole();
+        SimBucket.Rule outage = scene.cluster.otherBucket().refuse(call -> true);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.world.runFor(Duration.ofSeconds(40));
+        setDatesBack(Duration.ofSeconds(30));
+        scene.cluster.names().forEach(scene.cluster::reboot);
+        scene.world.runFor(Duration.ofSeconds(10));
+        assertThat(health().get("mirror_lag_millis").isNull()).isTrue();
+        assertThat(health().toString()).contains("its lag is unknown");
+
+        outage.lift();
+        scene.world.runFor(Duration.ofSeconds(10));
+        assertThat(health().get("mirror_lag_millis").longValue()).isBetween(0L, 5000L);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-1621", failsWith = "the lag is void")
+    void theLagPromisesNothingThatTheBucketHasJustLost() {
+        begin(Duration.ofHours(1));
+        scene.feedFor("shop", 4);
+        mirror.awaitWhole();
+        SimBucket other = scene.cluster.otherBucket();
+        other.lose(other.keys(mirror.folder() + "/" + Keys.SPARES).getFirst());
+
+        assertThat(health().get("mirror_lag_millis").isNull())
+                .as("the lag is void")
+                .isTrue();
     }
 
     @Test

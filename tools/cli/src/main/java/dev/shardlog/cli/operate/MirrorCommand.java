@@ -62,7 +62,7 @@ public final class MirrorCommand extends CliCommand {
                 + (mirror.promoted()
                         ? " has been promoted."
                         : lagMillis == null
-                                ? " is not whole yet."
+                                ? " has no known lag. Health says why."
                                 : " has every write that is older than " + Math.ceilDiv(lagMillis, 1000) + " s.");
     }
 }
