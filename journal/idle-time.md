@@ -14,7 +14,7 @@ Its next owner could not tell how long it had run ([wrong-672](bugs/wrong-672.md
 **Why the first option now works.** It committed the writer's monotonic time. This commits the shard's running time, which has left outages out since [wrong-850](bugs/wrong-850.md).
 While a deletion is remembered, that clock also stops 3 s after the writer's last confirmed append to the shard's backend. If there is no other append, a probe is one.
 
-**Late records.** A record names the position and timestamp of the batch that it follows, and counts only if the takeover ends just there. So it needs no fence: a deposed writer's record tells of time that really passed, or is ignored.
+**Late records.** A record names the position and timestamp of the batch that it follows, and counts only if the takeover ends just there. A deposed writer's record tells of time that really passed, so it needed no fence. It has one now, since [replicas erase by it](bugs/wrong-1005.md).
 
 **Cost,** by count. For a minute after a deletion, a writer makes at most one probe a second to each backend that has none of its other traffic, and one commit every 2 s for all its idle shards.
 A checkpoint does not say whether a deletion came before it, so a takeover assumes one. Each write's header is read once more, to look for a delete. The metadata keeps one small value for each shard.

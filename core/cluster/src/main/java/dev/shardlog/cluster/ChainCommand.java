@@ -6,6 +6,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,16 @@ public sealed interface ChainCommand extends Command {
             segments.stream()
                     .filter(segment -> LateLinks.isFit(draft, segment))
                     .forEach(segment -> draft.changeChain(segment.id().shard(), chain -> chain.announce(segment)));
+        }
+    }
+
+    /** A writer records for how long its shards have been idle. */
+    @Since(IdleTimes.OWNED_LEVEL)
+    @WireName("RecordIdle")
+    record RecordIdle(List<IdleTimes.OfShard> shards) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            shards.forEach(found -> IdleTimes.store(draft, found));
         }
     }
 

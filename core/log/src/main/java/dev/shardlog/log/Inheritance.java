@@ -50,9 +50,9 @@ public final class Inheritance {
         gap = positions;
     }
 
-    /** The new owner's clock goes on after this time, unless the shard has been written since. */
+    /** The new owner's clock goes on after this time, unless the shard has been written since. A gap is no write. */
     public void credit(IdleTime idle) {
-        if (idle.position() == start() && idle.timestamp() == timestamp) {
+        if (idle.position() <= start() && idle.timestamp() == timestamp) {
             idleMicros = idle.micros();
         }
     }

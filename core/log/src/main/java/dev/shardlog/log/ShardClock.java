@@ -65,7 +65,17 @@ public final class ShardClock {
 
     /** The running time since the last batch, which must be released and end at this position. */
     public IdleTime idleTimeAt(long position) {
-        return new IdleTime(position, lastStamp.shardMicros(), now().runningMicros() - lastStamp.runningMicros());
+        long runningMicros = now().runningMicros();
+        return new IdleTime(
+                position,
+                lastStamp.shardMicros(),
+                runningMicros - lastStamp.runningMicros(),
+                remembersDeletion() ? 0 : runningMicros);
+    }
+
+    /** Whether replicas may have the note of a deletion after the last batch. Writes sweep those that have expired only so often. */
+    public boolean mayHaveNotedDeletion() {
+        return remembersDeletionAfter(-DELETION_MICROS);
     }
 
     /** Whether a deletion may still have been remembered when the clock was last read. */

@@ -124,7 +124,7 @@ public final class SegmentJobs {
         this.triedAsideNs = around.loop().nowNs() - ASIDE_RETRY.toNanos();
         this.compactedNs = triedAsideNs;
         this.bufferBytes = bufferBytes;
-        this.notes = new NoteEraser(around.loop(), replica, applier);
+        this.notes = new NoteEraser(around.loop(), around.metadata(), replica, applier);
         store.jobs().setClock(around.erasureClock(store));
         this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
             due = true;

@@ -4,17 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.IdleTimes;
 import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.indexer.MemoryFolders;
 import dev.shardlog.indexer.Model;
 import dev.shardlog.indexer.Rig;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.log.IdleTime;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -111,13 +114,31 @@ class ErasureTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-1005", failsWith = "the holders of the id")
     void theIdOfTheLastDeletionLeavesAnIdleShard() throws IOException {
         start();
         rig.append(product(TEXT, "oak", "a"));
         rig.appendAll(List.of(Write.delete("shop", TEXT)));
+        recordIdleMinute(0);
         idle(4);
         assertThat(holders(TEXT)).as("the holders of the id").isEmpty();
+    }
+
+    @Test
+    void theIdleTimeOfADeposedWriterErasesNothing() throws IOException {
+        start();
+        rig.append(product(TEXT, "oak", "a"));
+        rig.appendAll(List.of(Write.delete("shop", TEXT)));
+        recordIdleMinute(1);
+        idle(4);
+        assertThat(holders(TEXT)).contains("indexer-1", "indexer-2", "bucket");
+    }
+
+    /** As the shard's writer does. */
+    private void recordIdleMinute(int epochsAgo) {
+        long micros = TimeUnit.MICROSECONDS.convert(Limits.DELETION_MEMORY);
+        IdleTime idle = new IdleTime(rig.log.getFirst().size(), rig.nowMicros, micros, rig.nowMicros + micros);
+        int epoch = rig.state.shard(0).chain().epoch() - epochsAgo;
+        rig.commit(IdleTimes.record(rig.state, List.of(new IdleTimes.OfShard(0, epoch, idle))));
     }
 
     @Test

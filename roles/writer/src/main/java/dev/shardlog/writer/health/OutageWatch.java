@@ -10,9 +10,11 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.writer.shard.OwnedShard;
 import dev.shardlog.writer.shard.OwnedShards;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -122,24 +124,31 @@ public final class OutageWatch {
 
     private void recordIdleTimes() {
         recordedNs = loop.nowNs();
-        Map<Integer, IdleTime> due = new TreeMap<>();
+        List<IdleTimes.OfShard> due = new ArrayList<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();
-            if (log != null && isIdle(log) && log.clock().remembersDeletionAfter(0)) {
+            if (log != null && isIdle(log) && log.clock().mayHaveNotedDeletion()) {
                 IdleTime idle = log.clock().idleTimeAt(log.tail());
-                long recordedMicros = IdleTimes.of(metadata.state(), shard.number)
-                        .filter(idle::followsSameBatch)
-                        .map(IdleTime::micros)
-                        .orElse(0L);
-                if (idle.micros() - recordedMicros >= TimeUnit.MICROSECONDS.convert(RECORD_GAP) / 2
-                        && log.clock().remembersDeletionAfter(recordedMicros)) {
-                    due.put(shard.number, idle);
+                if (isDue(log, idle)) {
+                    due.add(new IdleTimes.OfShard(shard.number, shard.epoch, idle));
                 }
             }
         }
         if (!due.isEmpty()) {
             isRecording = true;
-            loop.after(metadata.commit(IdleTimes.record(due)), () -> isRecording = false);
+            loop.after(metadata.commit(IdleTimes.record(metadata.state(), due)), () -> isRecording = false);
         }
+    }
+
+    /** The last record tells replicas that they may forget the deletions. */
+    private boolean isDue(ShardLog log, IdleTime idle) {
+        Optional<IdleTime> recorded =
+                IdleTimes.of(metadata.state(), log.shard()).filter(idle::followsSameBatch);
+        long recordedMicros = recorded.map(IdleTime::micros).orElse(0L);
+        boolean isLast = IdleTimes.areOwnedIn(metadata.state())
+                && idle.forgottenMicros() != 0
+                && recorded.filter(last -> last.forgottenMicros() != 0).isEmpty();
+        return idle.micros() - recordedMicros >= TimeUnit.MICROSECONDS.convert(RECORD_GAP) / 2
+                && (isLast || log.clock().remembersDeletionAfter(recordedMicros));
     }
 }

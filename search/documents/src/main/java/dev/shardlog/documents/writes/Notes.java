@@ -46,7 +46,7 @@ public final class Notes {
 
     private static final long DELETION_MICROS = TimeUnit.MICROSECONDS.convert(Limits.DELETION_MEMORY);
     private static final long OUTCOME_MICROS = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
-    private static final long SWEEP_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long SWEEP_MICROS = DELETION_MICROS;
 
     /** A sweep asks every segment, so shards take turns. Steps of the golden ratio spread any number of them evenly. */
     private static final long SWEEP_SPREAD_MICROS = (long) (0.618034 * SWEEP_MICROS);

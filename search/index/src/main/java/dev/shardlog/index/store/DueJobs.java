@@ -131,6 +131,11 @@ public final class DueJobs {
         table.remove(shard, Notes.INDEX, row -> OutcomeNotes.isBelow(row.id(), below));
     }
 
+    /** Removes a shard's notes that have expired by a running time, which no later write may precede. */
+    public void forgetExpired(int shard, long runningMicros) throws IOException {
+        table.purge(shard, Notes.INDEX, runningMicros + 1);
+    }
+
     /**
      * A merge that frees the memory of fields. Null if there is none, or another merge is running.
      *

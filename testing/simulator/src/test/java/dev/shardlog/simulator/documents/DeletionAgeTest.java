@@ -154,6 +154,49 @@ class DeletionAgeTest {
                 .isEqualTo(2);
     }
 
+    private boolean isNoted() {
+        return scene.exported(scene.ask("POST /shop/_export?deletions=true", ""))
+                .toString()
+                .contains("\"a\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsNoteLeavesAnIdleShardOnceItHasExpired(boolean writersRestart) {
+        scene.world.runFor(Duration.ofSeconds(50));
+        assertThat(isNoted()).isTrue();
+        if (writersRestart) {
+            restartWriters();
+        }
+        scene.world.runFor(Duration.ofSeconds(40));
+        assertThat(isNoted()).isFalse();
+        restartWriters();
+        assertThat(putOlderVersion()).isEqualTo(201);
+    }
+
+    /** Writes sweep once a minute, and the last one may come between the note's expiry and the next sweep. */
+    @ParameterizedTest
+    @ValueSource(ints = {62, 80, 100, 118})
+    void itsNoteLeavesWheneverTheWritesEnd(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            scene.tryTo("POST /shop/_update/a", "{'doc':{}}");
+            scene.world.runFor(Duration.ofSeconds(1));
+        }
+        scene.world.runFor(Duration.ofSeconds(30));
+        assertThat(isNoted()).isFalse();
+    }
+
+    @Test
+    void itsNoteStaysWhileARecoveryWouldMissTheIdleTime() {
+        scene.world.runFor(Duration.ofSeconds(30));
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        scene.world.runFor(Duration.ofSeconds(60));
+        assertThat(isNoted()).isTrue();
+        outage.lift();
+        scene.world.runFor(Duration.ofSeconds(30));
+        assertThat(isNoted()).isFalse();
+    }
+
     private void assertAnIdleOutageDoesNotAgeIt() {
         scene.cluster
                 .names(Role.BROKER)
