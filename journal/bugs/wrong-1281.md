@@ -12,7 +12,9 @@ Yet writes were dated 3,595 s ahead, in two runs of two, and would have been for
 **The missing fifth source.** With only one node on each other host there are four sources. The fifth voted for the last median, so the wrong host's two clocks and its own past outvoted two right hosts until another node joined.
 Now, once every one of three or more hosts has answered, a missing source votes for the median of the hosts. A silent one still votes for the last median.
 
-**What cannot be fixed.** A shard that opens before a third host has joined may be dated by the wrong one. Its nodes see exactly what those of a sound cluster of one or two hosts see, which must take writes; and timestamps never fall afterwards.
-That is a listed limit. It no longer affects the order of writes.
+**A shard that opened before a third host had joined** could still be dated by the wrong one. We had argued that this cannot be fixed, since its nodes see just what those of a sound cluster of one or two hosts see.
+But `init` knows better. From level 5 it records the number of hosts (`PlannedHosts`), and those that have yet to join count like those that are down. So a new cluster of three or more hosts needs two that agree, as it does after a full stop.
 
-**Tests.** `FirstStartTest` and `ClusterClockTest.twoHostsThatJoinOutvoteAWrongFirstOne`, which each failed before its fix.
+**Its cost.** Such a cluster takes no write while only its first host has ever run. With two hosts, or two wrong ones that agree, no clock can show which date is right.
+
+**Tests.** `FirstStartTest`, and in `ClusterClockTest`, `twoHostsThatJoinOutvoteAWrongFirstOne` and `theFirstOfThreePlannedHostsDoesNotSetTheTimeAlone`.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.log.Chain;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.Collections;
 import java.util.List;
@@ -42,14 +43,19 @@ public sealed interface Command
     /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */
     void applyTo(Draft draft);
 
-    /** The first command of a cluster. Indexers hold back cleanup from the start, before they first run. */
+    /**
+     * The first command of a cluster. Indexers hold back cleanup from the start, before they first run.
+     *
+     * @param hosts the {@link PlannedHosts}, or 0
+     */
     @WireName("Create")
     record Create(
             Settings settings,
             List<BackendSpec> backends,
             String backend,
             @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerZones,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerHosts)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerHosts,
+            @Since(value = PlannedHosts.LEVEL, hint = true) int hosts)
             implements Command {
         /** With no hosts, as in earlier releases, the first layout is the one that they chose. */
         public Create(
@@ -57,7 +63,7 @@ public sealed interface Command
                 List<BackendSpec> backends,
                 String backend,
                 NavigableMap<String, String> indexerZones) {
-            this(settings, backends, backend, indexerZones, Collections.emptyNavigableMap());
+            this(settings, backends, backend, indexerZones, Collections.emptyNavigableMap(), 0);
         }
 
         public Create(Settings settings, List<BackendSpec> backends, String backend) {
@@ -68,6 +74,7 @@ public sealed interface Command
         public void applyTo(Draft draft) {
             draft.settings = settings;
             draft.format = draft.replaysOldLog() ? Release.FIRST_FORMAT : Release.CURRENT.format();
+            PlannedHosts.store(draft, hosts);
             backends.forEach(spec -> draft.backends().put(spec.name(), spec));
             for (int number = 0; number < settings.shards(); number++) {
                 draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY));

@@ -92,6 +92,7 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
                 .replaceAll(shard -> new Shard(shard.number(), "", fresh.backend(), 0, fresh.backend(), shard.chain()));
         ValueKey.with(ValueKey.Trait.OF_THESE_NODES)
                 .forEach(key -> draft.values().keySet().removeIf(key::covers));
+        PlannedHosts.store(draft, fresh.hosts());
         draft.consumers().values().removeIf(Subscription::indexer);
         if (!old.layout().isEmpty()) {
             Layout layout = old.layout();

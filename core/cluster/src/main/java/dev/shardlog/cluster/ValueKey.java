@@ -30,6 +30,8 @@ public enum ValueKey {
     WRONG_DATES("wrong-dates"),
     @Since(OrderCeiling.LEVEL)
     ORDER_CEILING("order-ceiling"),
+    @Since(PlannedHosts.LEVEL)
+    PLANNED_HOSTS("planned-hosts", Trait.OF_THESE_NODES),
 
     // How far the log reaches
     STORED_TAILS("tails", Trait.OF_THESE_NODES),

@@ -38,7 +38,7 @@ final class LayoutTest {
         IntStream.range(0, writers).forEach(nth -> expected.put("writer-" + nth, Role.WRITER));
         return ClusterState.UNCREATED
                 .apply(new Command.Create(
-                        new Settings("test", 256, replicas, 0, expected), List.of(), "brokers", zones, hosts))
+                        new Settings("test", 256, replicas, 0, expected), List.of(), "brokers", zones, hosts, 0))
                 .layout();
     }
 

@@ -198,7 +198,7 @@ final class ReplicaMoverTest {
             hosts.put("i" + nth, "host-" + nth / 3);
         }
         state = state.apply(
-                new Command.Create(new Settings("test", SHARDS, AUTO, 0, expected), List.of(), "", zones, hosts));
+                new Command.Create(new Settings("test", SHARDS, AUTO, 0, expected), List.of(), "", zones, hosts, 0));
         Layout first = state.layout();
         assertShape(first, 1, 3);
         hosts.forEach((name, host) -> {

@@ -2,6 +2,7 @@ package dev.shardlog.cluster.client;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.PlannedHosts;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Done;
@@ -13,13 +14,14 @@ import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -148,9 +150,9 @@ public final class ClusterClock {
 
     /** Other writers would otherwise hear of a jump only after two rounds of readings. */
     CompletableFuture<Done> shareOrder() {
-        Collection<Member> members = state.get().members().values();
+        ClusterState known = state.get();
         List<CompletableFuture<Done>> calls = Stream.concat(
-                        sources(members).stream(), members.stream().filter(member -> member.role() == Role.WRITER))
+                        sources(known).stream(), known.members(Role.WRITER).stream())
                 .filter(member -> !member.name().equals(self))
                 .distinct()
                 .map(this::shareOrderWith)
@@ -187,17 +189,18 @@ public final class ClusterClock {
     }
 
     private void read() {
-        new Round(state.get().members()).begin();
+        new Round(state.get()).begin();
     }
 
     /**
      * Processes on one machine share its clock, so the sources are spread over hosts and zones. Unless there is only
      * one host, none gives a quorum, even while the others are down. Between two, the last median decides.
      */
-    static List<Member> sources(Collection<Member> members) {
-        List<Member> left = new ArrayList<>(members.stream().filter(Member::up).toList());
+    static List<Member> sources(ClusterState state) {
+        List<Member> left = new ArrayList<>(
+                state.members().values().stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
-        boolean spansHosts = countHosts(members) > 1;
+        boolean spansHosts = countHosts(state) > 1;
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
                 .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))
@@ -210,13 +213,17 @@ public final class ClusterClock {
         return chosen;
     }
 
-    /** A host whose nodes are down may return to outvote the others. One whose nodes are removed or lost will not. */
-    private static long countHosts(Collection<Member> members) {
-        return members.stream()
-                .filter(member -> member.liveness() != Liveness.LOST)
-                .map(ClusterClock::hostOf)
-                .distinct()
-                .count();
+    /** A host whose nodes are down may return to outvote the others. So may one that has yet to join, but not one whose nodes are removed or lost. */
+    private static long countHosts(ClusterState state) {
+        Set<String> joined = new HashSet<>();
+        Set<String> left = new HashSet<>();
+        for (Member member : state.members().values()) {
+            joined.add(hostOf(member));
+            if (member.liveness() != Liveness.LOST) {
+                left.add(hostOf(member));
+            }
+        }
+        return (long) left.size() + Math.max(0, PlannedHosts.of(state) - joined.size());
     }
 
     private static String hostOf(Member member) {
@@ -243,9 +250,9 @@ public final class ClusterClock {
         private int open = 1;
 
         /** The state may have this node on a host that it has left, so its own clock has no vote among hosts. */
-        Round(Map<String, Member> members) {
-            this.hosts = countHosts(members.values());
-            this.sources = sources(members.values()).stream()
+        Round(ClusterState state) {
+            this.hosts = countHosts(state);
+            this.sources = sources(state).stream()
                     .filter(source -> hosts < QUORUM
                             || medianMicros != UNSET
                             || !source.name().equals(self))

@@ -3,9 +3,11 @@ package dev.shardlog.cluster.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Draft;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Network;
@@ -15,7 +17,9 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,7 +41,9 @@ class ClusterClockTest {
                         role + host, role, host, "", new Address(host, members.size() + 1), "", 1, liveness));
             }
         }
-        return ClusterClock.sources(members).stream()
+        Draft draft = new Draft(ClusterState.UNCREATED, false);
+        members.forEach(member -> draft.members().put(member.name(), member));
+        return ClusterClock.sources(draft.finish()).stream()
                 .map(member -> member.address().host())
                 .toList();
     }
@@ -131,6 +137,30 @@ class ClusterClockTest {
         Stream.of(joining.split(" ")).forEach(name -> join(grown, name, Liveness.UP));
         state.set(grown.finish());
         world.runFor(Duration.ofSeconds(3));
+        assertThat(clock.nowMicros() - right.wallMicros()).isBetween(-10_000L, 10_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, a1", "-1, a1", "1, client", "0, a1"})
+    void theFirstOfThreePlannedHostsDoesNotSetTheTimeAlone(int hours, String self) {
+        World world = new World(1);
+        SimNode node = world.start("new");
+        SimNode right = world.start("right");
+        node.skewClock(Duration.ofHours(hours));
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        Stream.of("a1", "a2", "a3", "b1", "c1").forEach(name -> expected.put(name, Role.BROKER));
+        AtomicReference<ClusterState> state = new AtomicReference<>(ClusterState.UNCREATED.apply(new Command.Create(
+                new Settings("test", 1, 1, 0, expected), List.of(), "", new TreeMap<>(), new TreeMap<>(), 3)));
+        ClusterClock clock = new ClusterClock(node, clocks(node, right, Duration.ofHours(hours), false), state::get);
+        clock.start(self);
+
+        for (String name : expected.keySet()) {
+            Draft grown = new Draft(state.get(), false);
+            join(grown, name, Liveness.UP);
+            state.set(grown.finish());
+            world.runFor(Duration.ofSeconds(5));
+            assertThat(clock.isSet()).isEqualTo(name.equals("c1") || (name.equals("b1") && hours == 0));
+        }
         assertThat(clock.nowMicros() - right.wallMicros()).isBetween(-10_000L, 10_000L);
     }
 

@@ -165,7 +165,8 @@ public final class Blueprint {
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 options.backend(),
                 indexerZones,
-                indexerHosts);
+                indexerHosts,
+                (int) sites.values().stream().map(Site::host).distinct().count());
     }
 
     /** Writes all of a node's folder but its data. */
