@@ -94,5 +94,8 @@ Preferring the right heir alone did not mend the cut link, since a writer's repo
 Following other zones' objects then added to that loop's work, and 4 of 12 seeds took 2.2 to 2.5 s. A trace showed about 140 calls to the bucket during the seal, of which it needed 60.
 So for 3 s after a fence, the service follows nothing, and begins no pack, sweep or spare copy. Those 12 seeds fell by 0.2 to 0.7 s, and the longest wait of all 64 is 1.95 s. That margin is thin.
 
+It failed again, at 2.02 s, when an unrelated commit at a cluster's start moved the events. In all four of the slowest seeds, a sweep that had begun before the fence listed the dead service's objects too, and loaded a dozen of them a second time, ahead of the seal's last gets.
+Such a listing now waits for the seal before it loads anything. With the events otherwise the same, the longest wait fell to 1.82 s, and most of the 64 seeds did not change. The seal still needs about 50 gets, at four in a turn of a full loop.
+
 **Not reproduced.** Ordinary searches that fail for 15 to 30 s around a zone's loss. In about 70 cuts, pauses and kills none failed, but on a node in its first second after a restart.
 Whether the 5.5 s on real machines had these causes is not known.

@@ -87,7 +87,8 @@ public final class BucketScan {
         this.stragglers = new Stragglers(loop);
         this.catalog = new ObjectIndex(incarnation);
         this.watermark = new WatermarkRecord(registry, catalog);
-        this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
+        this.refreshing = new SharedChore(
+                loop, () -> list().thenCompose(listed -> awaitSeal().thenCompose(done -> load(listed))));
         this.searching = new SharedChore(
                 loop, () -> scan(watermark.get(), watermark.get().searchFrom(), Done.now(), this::loadTable));
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
@@ -113,6 +114,13 @@ public final class BucketScan {
     /** Adds every readable object that a listing shows. */
     public CompletableFuture<Done> refresh() {
         return refreshing.run();
+    }
+
+    /** A seal loads the same objects. Gets of them beside it would queue before its own, for which writes wait. */
+    private CompletableFuture<Done> awaitSeal() {
+        return recovery == null || recovery.isDone() || !servesTakeover
+                ? Done.now()
+                : loop.within(loop.timings().unwritable(), "a seal", recovery).handle((done, error) -> Done.DONE);
     }
 
     /** Adds the new windows of an incarnation that is up, and forgets those that it has packed. */
