@@ -181,8 +181,9 @@ final class JobRun {
     }
 
     /** A reload's target has the mapping from when it was ordered, so the swap alone would undo a later change. */
-    private LaterFields laterFields(ClusterState state) {
+    LaterFields laterFields(ClusterState state) {
         Mappings mappings = around.documents().access.mappings;
+        var _ = owned(state);
         return new LaterFields(
                 state,
                 requireNonNull(mappings.find(state, order.source())),

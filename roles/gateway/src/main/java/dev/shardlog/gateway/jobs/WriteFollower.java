@@ -10,6 +10,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
@@ -132,13 +133,28 @@ final class WriteFollower extends Follower {
                                     .thenAccept(writes -> byRequest
                                             .computeIfAbsent(shard % REQUESTS_AT_ONCE, first -> new ArrayList<>())
                                             .addAll(writes))))
+                    .thenCompose(judged -> stretch.shards().isEmpty() ? Done.now() : carryFields())
                     .thenCompose(
-                            judged -> around.forEach(List.copyOf(byRequest.values()), REQUESTS_AT_ONCE, this::send))
+                            carried -> around.forEach(List.copyOf(byRequest.values()), REQUESTS_AT_ONCE, this::send))
                     .thenApply(sent -> {
                         advance(next, stops);
                         return byRequest.values().stream().mapToInt(List::size).sum();
                     });
         }));
+    }
+
+    /** Left to itself, the target would type a new field by whichever repeat it applies first. */
+    private CompletableFuture<Done> carryFields() {
+        return run.persist(() -> around.documents()
+                .awaitApplied(List.of(source, run.name))
+                .thenCompose(applied -> around.metadata().sync())
+                .thenCompose(state -> run.laterFields(state)
+                        .aheadOfWrites()
+                        .map(command -> around.metadata()
+                                .commit(command)
+                                .exceptionally(Access::retryConflict)
+                                .thenApply(after -> Done.DONE))
+                        .orElseGet(Done::now)));
     }
 
     private boolean isForSource(LogRecord record) {

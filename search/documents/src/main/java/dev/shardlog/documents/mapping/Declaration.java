@@ -261,10 +261,7 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 && !old.satisfies(field)) {
             throw nestingChange(path);
         }
-        if (old != null
-                && !(old.satisfies(field)
-                        && indexingOf(known, old).equals(indexingOf(known, field))
-                        && searchNamesOf(known, old).equals(searchNamesOf(known, field)))) {
+        if (old != null && !repeats(known, old, field)) {
             throw Failure.invalid("mapper [" + path + "] cannot be changed"
                     + (old.type() == field.type()
                             ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"
@@ -272,6 +269,13 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                                     + field.type().label() + "]"));
         }
         return old == null;
+    }
+
+    /** Whether {@code field} asks for nothing that the index's {@code old} does not do. */
+    static boolean repeats(Mapping known, Field old, Field field) {
+        return old.satisfies(field)
+                && indexingOf(known, old).equals(indexingOf(known, field))
+                && searchNamesOf(known, old).equals(searchNamesOf(known, field));
     }
 
     /** A column that takes copies cannot be changed in place, since it has more values than its own field. */

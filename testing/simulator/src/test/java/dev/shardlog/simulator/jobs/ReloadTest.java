@@ -26,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 class ReloadTest {
     private static final String JOB = "PUT /_log/jobs/v2";
 
+    private static final String USUAL_KEYWORD = "'fields':{'keyword':{'type':'keyword','ignore_above':256}}";
+
     private JobScene scene;
     private String since;
 
@@ -190,6 +192,8 @@ class ReloadTest {
             strings = {
                 "_mapping {'properties':{'from':{'type':'keyword'}}}",
                 "_mapping {'properties':{'from':{'type':'date'}}}",
+                "_mapping {'properties':{'from':{'type':'text','analyzer':'english'," + USUAL_KEYWORD + "}}}",
+                "_mapping {'properties':{'from':{'type':'text','search_analyzer':'english'," + USUAL_KEYWORD + "}}}",
                 "_mapping {'properties':{'sizes':{'type':'nested'}}}",
                 "_mapping {'dynamic':'strict'}",
                 "_settings {'analysis':{'analyzer':{'default_search':{'type':'whitespace'}}}}"
@@ -223,6 +227,39 @@ class ReloadTest {
 
         assertThat(shipsIn("v2").toString()).isEqualTo(field.replace('\'', '"'));
         assertThat(catalog()).isEqualTo(Map.of("a", 1L));
+    }
+
+    /** See wrong-1700 and wrong-1701. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{'type':'keyword'}", "{'type':'text','analyzer':'english'," + USUAL_KEYWORD + "}"})
+    void aLaterWriteIsIndexedByTheFieldThatWasDeclaredForIt(String field) {
+        start(2);
+        since = scene.now();
+        load(Map.of("a", 1L));
+        scene.ask("PUT /shop/_mapping", "{'properties':{'ships':" + field + "}}");
+        scene.ask("PUT /shop/_doc/b", "{'ships':'Mondays'}");
+        scene.ask(JOB, order("a", true));
+        scene.awaitDone("v2");
+
+        assertThat(shipsIn("v2")).isEqualTo(shipsIn("v1"));
+        assertThat(scene.ask("POST /shop/_count", "{'query':{'match':{'ships':'Mondays'}}}")
+                        .get("count")
+                        .asLong())
+                .isEqualTo(1);
+    }
+
+    /** See wrong-1702. */
+    @Test
+    void aNumberThatLaterWritesBringStaysOne() {
+        start(2);
+        since = scene.now();
+        load(Map.of("a", 1L));
+        scene.ask("PUT /shop/_doc/b", "{'ships':100}");
+        "cdefghij".chars().forEach(id -> scene.ask("PUT /shop/_doc/" + (char) id, "{'ships':'20'}"));
+        scene.ask(JOB, order("a", true));
+        scene.awaitDone("v2");
+
+        assertThat(shipsIn("v2").path("type").asString("")).isEqualTo("long");
     }
 
     private JsonNode shipsIn(String index) {
