@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Declaration;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +87,10 @@ record ReloadPlanner(JobContext around, JobPlanner planner) {
                     + ", whose writes cannot be replayed; use a file from after that");
         }
         Mappings mappings = around.documents().access.mappings;
-        change.create(mappings, asked.target, Declaration.ofCopy(requireNonNull(mappings.find(state, source))));
+        Mapping original = requireNonNull(mappings.find(state, source));
+        change.create(mappings, asked.target, Declaration.ofCopy(original));
+        // A change before this commit would be neither in the copy nor later than it.
+        change.include(new Command.Put(Map.of(Mappings.INDEXES + source, original.version()), Map.of(), List.of()));
         return source;
     }
 

@@ -292,6 +292,35 @@ class ReloadTest {
         assertThat(shipsIn("v2").path("type").asString("")).isEqualTo("keyword");
     }
 
+    /** See wrong-1703. */
+    @Test
+    void soDoesOneThatOvertakesTheOrdersCommit() {
+        start(2);
+        since = scene.now();
+        Wires.Rule slow = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.toString().contains("indexes/v2"));
+        CompletableFuture<Http.Answer> ordered = new CompletableFuture<>();
+        scene.http.sendTo("writer-1", JOB, order("a", false).replace('\'', '"'), null, ordered::complete);
+        scene.world.runFor(Duration.ofMillis(300));
+        scene.http.sendTo(
+                "indexer-2",
+                "PUT /shop/_mapping",
+                "{\"properties\":{\"ships\":{\"type\":\"keyword\"}}}",
+                null,
+                answer -> {});
+        scene.world.runFor(Duration.ofMillis(300));
+        assertThat(ordered).isNotDone();
+        slow.lift();
+        assertThat(scene.world.await(ordered).status()).isEqualTo(200);
+        load(Map.of("a", 1L));
+        scene.ask(JOB, order("a", true));
+        scene.awaitDone("v2");
+
+        assertThat(shipsIn("v2").path("type").asString("")).isEqualTo("keyword");
+    }
+
     @Test
     void fieldsThatWritesMakeOrBothIndexesAreGivenStopNothing() {
         start(2);
