@@ -22,8 +22,7 @@ The plan was to copy the bucket's objects, each after what it depends on, and to
 No new way of copying was added. The packs are [spare packs](brokers-packs.md), stored and joined by the same classes, and a promoted cluster reads them as such. Snapshots go through `BucketCopy`, as in `move-bucket`.
 The marks are an [archive](../docs/internals/archive.md) of their own, with its claims, skips, images and patches.
 
-`move-bucket` was to become a mirror and a handover, with no restart. It has not: it still copies the log object by object, and nodes still restart. Swapping the client under a running service is not enough, since its catalogs
-and recovered tails are of the old bucket, and a seal could then record an end that the new one lacks.
+`move-bucket` was to become a mirror and a handover, with no restart. It still copies the log object by object, but [nodes now follow it](following-a-move.md).
 
 ## A round
 

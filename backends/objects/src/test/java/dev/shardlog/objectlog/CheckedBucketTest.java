@@ -190,6 +190,18 @@ class CheckedBucketTest {
     }
 
     @Test
+    void whatOnlyTheNewBucketHasIsNotAbsentForANodeOnTheOld() {
+        Bucket behind = start("behind", wrong);
+        putData(behind, 1);
+        assertThat(problemsAfter(1, "behind")).isEmpty();
+        running.remove("behind");
+        right.objects().putAll(wrong.objects());
+        putData(start("moved", right), 2);
+
+        assertRefused(behind.get("log/1"));
+    }
+
+    @Test
     void aNodeOnACopyDoesNotDisplaceOneThatRuns() {
         Bucket one = start("one", right);
         putData(one, 1);

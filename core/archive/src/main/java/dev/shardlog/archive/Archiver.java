@@ -11,6 +11,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.ProducerName;
 import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -183,8 +184,10 @@ public final class Archiver {
                 .thenAccept(encoded -> pending = encoded);
     }
 
+    /** An object from before a move may have reached the old bucket too late to be copied. */
     private boolean canFollow(Encoded base, ClusterState state, long number) {
         return base.object().number() == number - 1
+                && base.state().versionOf(SnapshotPointers.MOVES) == state.versionOf(SnapshotPointers.MOVES)
                 && number - base.object().image() < tuning.objectsPerImage()
                 && ArchiveState.of(base.state()).timeline()
                         == ArchiveState.of(state).timeline();

@@ -65,6 +65,7 @@ final class BucketMarks {
     private boolean holdsData;
     private boolean isDue;
     private boolean isBusy;
+    private boolean isStopped;
 
     BucketMarks(Loop loop, Bucket store, BucketLabel label, BucketUse use, String node) {
         this.loop = loop;
@@ -113,11 +114,15 @@ final class BucketMarks {
     void advance() {
         holdsData = true;
         isDue = true;
-        if (!isBusy) {
+        if (!isBusy && !isStopped) {
             isBusy = true;
             isDue = false;
             loop.when(storeNext(), won -> rest(!won), failure -> rest(true));
         }
+    }
+
+    void stop() {
+        isStopped = true;
     }
 
     private void rest(boolean hasFailed) {

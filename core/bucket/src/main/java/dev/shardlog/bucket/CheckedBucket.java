@@ -86,6 +86,7 @@ public final class CheckedBucket implements Bucket {
     private long listedAtNs;
     private boolean failing;
     private boolean labelMissed;
+    private boolean hasYielded;
 
     public CheckedBucket(Loop loop, Network network, Bucket store, Presence presence, BucketUse use) {
         FreshObject fresh = new FreshObject(loop, store, presence.name());
@@ -116,6 +117,13 @@ public final class CheckedBucket implements Bucket {
     /** The node, with what is wrong with the bucket added to each of its reports. */
     public Presence presence() {
         return presence.reportingTo(this::report);
+    }
+
+    /** Ends its checks and its reports. */
+    void yieldTo(CheckedBucket successor) {
+        hasYielded = true;
+        marks.stop();
+        successor.report(reported);
     }
 
     @Override
@@ -193,7 +201,7 @@ public final class CheckedBucket implements Bucket {
             renewal = waited;
             CompletableFuture<Done> renewed = loop.retry(
                     FAULTY_PERIOD,
-                    () -> true,
+                    () -> !hasYielded,
                     () -> orRetryLater(label.renew(marks::requireLatest).thenCompose(own -> {
                         if (own) {
                             marks.advance();
@@ -214,12 +222,17 @@ public final class CheckedBucket implements Bucket {
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return ifProved(() -> store.get(key));
+        return ifProved(() -> store.get(key).thenCompose(this::confirmed));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
-        return ifProved(() -> store.get(key, offset, length));
+        return ifProved(() -> store.get(key, offset, length).thenCompose(this::confirmed));
+    }
+
+    /** The metadata may name an object of the bucket that the cluster has moved to, which this one rightly lacks. */
+    private CompletableFuture<Optional<byte[]>> confirmed(Optional<byte[]> found) {
+        return (found.isPresent() ? Done.now() : orRetryLater(followLabel())).thenApply(known -> found);
     }
 
     @Override
@@ -334,9 +347,11 @@ public final class CheckedBucket implements Bucket {
     private void scheduleRound(Duration pause) {
         nextRound = loop.schedule(pause, () -> {
             nextRound = null;
-            awakening.tend();
-            look = verifyLabel();
-            finishRound();
+            if (!hasYielded) {
+                awakening.tend();
+                look = verifyLabel();
+                finishRound();
+            }
         });
     }
 
@@ -370,6 +385,9 @@ public final class CheckedBucket implements Bucket {
     }
 
     private void report(Condition condition) {
+        if (hasYielded) {
+            return;
+        }
         reported = condition;
         Map<String, Long> figures = labelMissed ? Map.of(Condition.BUCKET_UNREADABLE, 1L) : Map.of();
         Condition own = store.litter()

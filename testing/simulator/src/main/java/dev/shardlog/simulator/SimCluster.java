@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.MovableBucket;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
@@ -99,6 +100,7 @@ public final class SimCluster {
     private final SimBucket otherBucket;
     private String root = "";
     private final Map<String, SimBucket> strayBuckets = new HashMap<>();
+    private final Map<String, MovableBucket> movableBuckets = new HashMap<>();
     private final NavigableMap<String, Role> roles = new TreeMap<>();
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
@@ -304,7 +306,7 @@ public final class SimCluster {
             case OBJECT_LOG ->
                 parts.startObjectLog(
                         strayBuckets.getOrDefault(name, bucket), root, backend, new SimMirrorAccess(node, otherBucket));
-            case INDEXER -> parts.startIndexer(strayBuckets.getOrDefault(name, bucket), root);
+            case INDEXER -> movableBuckets.put(name, parts.startIndexer(strayBuckets.getOrDefault(name, bucket), root));
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
@@ -534,6 +536,14 @@ public final class SimCluster {
     /** Gives a node this bucket from its next start on. */
     public void setBucket(String name, SimBucket other) {
         strayBuckets.put(name, other);
+    }
+
+    /** Has an indexer take this bucket while it runs, as a real one does after a move. */
+    public void moveBucket(String indexer, SimBucket other) {
+        setBucket(indexer, other);
+        SimNode node = node(indexer);
+        MovableBucket used = requireNonNull(movableBuckets.get(indexer));
+        node.execute(() -> used.moveTo(other.view(node, root)));
     }
 
     Bucket folderFor(SimNode node) {

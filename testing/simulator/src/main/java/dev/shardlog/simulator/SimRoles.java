@@ -10,6 +10,7 @@ import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
+import dev.shardlog.bucket.MovableBucket;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -167,9 +168,9 @@ public final class SimRoles {
     }
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
-    void startIndexer(SimBucket bucket, String root) {
+    MovableBucket startIndexer(SimBucket bucket, String root) {
         BucketRecord record = BucketRecord.ofSnapshots(metadata);
-        CheckedBucket checked = new CheckedBucket(
+        MovableBucket checked = new MovableBucket(
                 node,
                 network,
                 bucket.view(node, root),
@@ -193,6 +194,7 @@ public final class SimRoles {
                 recoverable,
                 new SimFolders(node.disk()),
                 new IndexerTuning(Duration.ofMillis(600), 1L << node.random().nextInt(15, 21), 1 << 20, 2, 16 << 10));
+        return checked;
     }
 
     /** @param watcher sees the states of its own copy, which can be ahead of the process's */

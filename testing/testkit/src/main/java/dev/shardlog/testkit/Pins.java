@@ -74,10 +74,10 @@ public record Pins(Path folder, Levels levels, boolean pinning) {
         }
     }
 
-    /** The commit that was pinned last. */
-    public Optional<String> previousRelease() throws IOException {
-        Path file = folder.resolve("previous-release");
-        return Files.exists(file) ? Optional.of(Files.readString(file).strip()) : Optional.empty();
+    /** The commit that the level before this release's was pinned at. */
+    public String previousRelease() throws IOException {
+        return Files.readString(folder.resolve("level-" + levels.least()).resolve("commit"))
+                .strip();
     }
 
     private static Path findCheckout() {

@@ -99,7 +99,7 @@ public final class Shardlog {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"shardlog " + Levels.OWN.release()};
+            return new String[] {"shardlog " + Levels.OWN.release() + ", at formats up to " + Levels.OWN.highest()};
         }
     }
 

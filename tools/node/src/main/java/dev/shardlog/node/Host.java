@@ -33,7 +33,10 @@ import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,9 +54,10 @@ public final class Host {
     private final Loop loop;
     private final Network network;
     private final @Nullable MetadataClient sibling;
+    private final Set<S3Bucket> opened = Collections.newSetFromMap(new WeakHashMap<>());
     private @Nullable MetadataClient metadata;
     private @Nullable Presence presence;
-    private @Nullable Bucket bucket;
+    private @Nullable S3Bucket bucket;
     private @Nullable DiskWitness witness;
     private List<Shard> shardsSeen = List.of();
     private boolean isOnObjects;
@@ -193,9 +197,23 @@ public final class Host {
         return bucket;
     }
 
+    /** Closes the client that {@link #bucket} has given, and opens one of the bucket that the node has taken since. */
+    public Bucket reopenBucket() {
+        requireNonNull(bucket).closeWhenIdle();
+        bucket = null;
+        return bucket();
+    }
+
+    /** Call it once the loop is closed. */
+    void closeBuckets() {
+        opened.forEach(S3Bucket::close);
+    }
+
     /** A new client of any bucket's folder, which the caller closes. */
     public S3Bucket open(BucketConfig config, String folder) {
-        return new S3Bucket(loop, config, folder, S3Bucket.TIMEOUT, decorator.route(loop));
+        S3Bucket client = new S3Bucket(loop, config, folder, S3Bucket.TIMEOUT, decorator.route(loop));
+        opened.add(client);
+        return client;
     }
 
     /** The marks are in the cluster's folder, and a backend's lies below that. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.NodeConfig.BucketPlace;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -32,16 +33,19 @@ final class Keyring {
     private volatile Secrets secrets;
     private volatile BucketConfig bucket;
     private volatile List<String> problems = List.of();
+    private BucketPlace place;
     private List<String> loaded;
+    private String lastObstacle = "";
 
     /** @param file where the configuration was read */
     Keyring(NodeConfig config, Path file) throws IOException {
         this.config = config;
         this.file = file;
+        this.place = config.bucket();
         this.loaded = contents();
-        this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        this.secrets = readSecrets();
         this.credentials = config.credentials(secrets, file);
-        this.bucket = config.bucket().with(secrets.bucket(), file);
+        this.bucket = place.with(secrets.bucket(), file);
     }
 
     Secrets secrets() {
@@ -74,7 +78,7 @@ final class Keyring {
     }
 
     /** Takes all of the files or none, since they may be half replaced. This blocks. */
-    void reload() {
+    synchronized void reload() {
         List<String> found = contents();
         try {
             if (!found.equals(loaded)) {
@@ -92,13 +96,48 @@ final class Keyring {
         }
     }
 
+    /** Whether the files name a bucket that needs a new client. If so, {@link #bucket} is that one from now on. This blocks. */
+    synchronized boolean takeOtherBucket() {
+        try {
+            // A move writes the secrets first.
+            BucketPlace named = NodeConfig.read(file).bucket();
+            Secrets next = readSecrets();
+            if (named.equals(place) && !addsOrRemovesKeys(next)) {
+                return false;
+            }
+            take(next, named);
+            LOG.info("the node has taken the bucket {} at {}", named.name(), named.endpoints());
+            reload();
+            return true;
+        } catch (IOException | RuntimeException unusable) {
+            if (!String.valueOf(unusable.getMessage()).equals(lastObstacle)) {
+                lastObstacle = String.valueOf(unusable.getMessage());
+                LOG.warn("the node cannot tell which bucket its files name: {}", lastObstacle);
+            }
+            return false;
+        }
+    }
+
     private void load() throws IOException {
-        Secrets next = Secrets.read(file.resolveSibling(config.secrets()));
-        if ((next.bucket() == null) != (secrets.bucket() == null)) {
+        Secrets next = readSecrets();
+        if (addsOrRemovesKeys(next)) {
             throw Failure.invalid("adding or removing the bucket's keys needs a restart");
         }
-        BucketConfig nextBucket = config.bucket().with(next.bucket(), file);
+        take(next, place);
+    }
+
+    private Secrets readSecrets() throws IOException {
+        return Secrets.read(file.resolveSibling(config.secrets()));
+    }
+
+    private boolean addsOrRemovesKeys(Secrets next) {
+        return (next.bucket() == null) != (secrets.bucket() == null);
+    }
+
+    private void take(Secrets next, BucketPlace named) throws IOException {
+        BucketConfig nextBucket = named.with(next.bucket(), file);
         credentials.renew(config.credentials(next, file));
+        place = named;
         secrets = next;
         bucket = nextBucket;
     }
@@ -106,7 +145,7 @@ final class Keyring {
     /** A watch on the files would miss a link that is turned to other ones, which is how mounted secrets change. */
     private List<String> contents() {
         return Stream.concat(
-                        Stream.of(config.secrets(), config.bucket().ca()),
+                        Stream.of(config.secrets(), place.ca()),
                         Stream.ofNullable(config.tls())
                                 .flatMap(tls -> Stream.of(tls.ca(), tls.certificate(), tls.key())))
                 .filter(Objects::nonNull)

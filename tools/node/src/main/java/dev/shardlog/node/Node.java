@@ -1,5 +1,7 @@
 package dev.shardlog.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
@@ -34,6 +36,7 @@ public final class Node implements AutoCloseable {
     private final Shutdown shutdown = new Shutdown();
     private volatile Supplier<Map<String, Long>> figures = Map::of;
     private @Nullable Host main;
+    private boolean isClosed;
 
     private Node(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
         this.config = config;
@@ -57,20 +60,45 @@ public final class Node implements AutoCloseable {
         Node node = new Node(config, file, onFatal);
         beforeJoining.accept(node);
         try {
-            Host main = node.newHost("main");
-            // The port comes first, so that a second copy of a running node stops before it joins in its place.
-            main.listen();
-            node.watchDisk(main);
-            main.loop()
-                    .execute(() -> node.keyring.watch(main.loop(), main.loop().worker("keyring")));
-            Roles.start(node, main);
-            if (config.httpPort() != null && !NodeConfig.servesHttp(config.role())) {
-                node.serveHttp(main, new HttpServer.Limits(0, 0), ProbedHandler.NO_API);
-            }
+            node.assemble();
             return node;
         } catch (RuntimeException failed) {
             node.close();
             throw failed;
+        }
+    }
+
+    private synchronized void assemble() {
+        Host host = newHost("main");
+        // The port comes first, so that a second copy of a running node stops before it joins in its place.
+        host.listen();
+        watchDisk(host);
+        host.loop().execute(() -> keyring.watch(host.loop(), host.loop().worker("keyring")));
+        Roles.start(this, host);
+        if (config.httpPort() != null && !NodeConfig.servesHttp(config.role())) {
+            serveHttp(host, new HttpServer.Limits(0, 0), ProbedHandler.NO_API);
+        }
+    }
+
+    /**
+     * Ends the node's loops and builds its role again, within this process. To the cluster it is a crash and a start. The result never
+     * completes, since nothing of the caller is left by then.
+     */
+    public CompletableFuture<?> startOver() {
+        Thread.ofPlatform()
+                .name(config.name() + "-start-over")
+                .uncaughtExceptionHandler((thread, failed) -> onFatal.accept(failed))
+                .start(this::reassemble);
+        return new CompletableFuture<>();
+    }
+
+    private synchronized void reassemble() {
+        if (!isClosed) {
+            loops.forEach(EventLoop::close);
+            loops.clear();
+            requireNonNull(main).closeBuckets();
+            main = null;
+            assemble();
         }
     }
 
@@ -169,7 +197,8 @@ public final class Node implements AutoCloseable {
 
     /** For a node that shares its process. To the cluster it is a crash. */
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        isClosed = true;
         loops.forEach(EventLoop::close);
         data.close();
     }

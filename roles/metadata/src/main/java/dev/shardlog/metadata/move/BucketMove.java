@@ -18,11 +18,13 @@ import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.cluster.backends.CommitReplicas;
+import dev.shardlog.cluster.backends.TakeBucket;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Gates;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -49,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Both buckets get {@link MoveMarks}, for a recovery that has nothing else.
  *   <li>The new bucket gets labels of its own, and one commit records them.
  * </ol>
+ *
+ * <p>The {@link Followers} then take the new bucket.
  *
  * <p>Until that commit the old bucket is whole. So a move can be repeated, with any target, and one to the old bucket itself cancels it.
  */
@@ -138,13 +142,32 @@ public final class BucketMove {
 
     /** Completes once the target is the cluster's bucket, which it may be already. */
     public CompletableFuture<Done> run() {
-        return copy.tryTarget()
+        return retry(metadata::sync)
+                .thenAccept(BucketMove::requireFollowers)
+                .thenCompose(done -> copy.tryTarget())
                 .thenCompose(done -> retry(() -> labelsIn(source)))
                 .thenCompose(labels -> labels.isEmpty()
                         ? requireMoved()
                         : requireNoStranger(labels)
                                 .thenCompose(done -> copy.isOneBucket())
-                                .thenCompose(this::move));
+                                .thenCompose(isOne -> isOne && isInUse(labels) ? Done.now() : move(isOne)));
+    }
+
+    /** Whether there is no move to cancel. */
+    private boolean isInUse(List<Label> labels) {
+        ClusterState state = metadata.state();
+        return !BucketRecord.wasLeft(state, target.addresses())
+                && labels.stream().noneMatch(label -> idIn(state, label.key()).startsWith(MOVING));
+    }
+
+    /** A node of an earlier level would stay on the old bucket. */
+    private static void requireFollowers(ClusterState state) {
+        int needed = Gates.since(TakeBucket.class);
+        if (state.format() < needed) {
+            throw Failure.conflict("nothing was moved, because move-bucket needs format " + needed
+                    + ", and the cluster is at " + state.format()
+                    + "; upgrade every node, and run 'shardlog set format=latest'");
+        }
     }
 
     /** A bucket that this cluster has used has a label that the metadata remembers, or that a move has copied to or from the present one. */
@@ -238,7 +261,7 @@ public final class BucketMove {
         });
     }
 
-    /** A restart follows the move, and an indexer could not replay the lost part. */
+    /** An indexer that crashed before its next snapshot could not replay the lost part. */
     private CompletableFuture<Done> commitReplicas(ClusterState state) {
         return Futures.all(state.layout()
                         .all()
@@ -328,9 +351,13 @@ public final class BucketMove {
                 .thenApply(found -> found.stream().flatMap(Function.identity()).toList());
     }
 
-    private static Label labelOf(ClusterState state, String key) {
+    private static String idIn(ClusterState state, String key) {
         Stored stored = state.values().get(key);
-        String id = stored == null ? "" : new String(stored.bytes(), UTF_8);
+        return stored == null ? "" : new String(stored.bytes(), UTF_8);
+    }
+
+    private static Label labelOf(ClusterState state, String key) {
+        String id = idIn(state, key);
         return new Label(key, BucketRecord.backendOf(key), id.startsWith(MOVING) ? id.substring(MOVING.length()) : id);
     }
 

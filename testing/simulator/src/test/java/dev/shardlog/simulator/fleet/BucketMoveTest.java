@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.archive.Archive;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -474,6 +476,31 @@ public class BucketMoveTest {
         assertThat(Stream.ofNullable(published).map(Snapshot::manifest)).allMatch(to.objects()::containsKey);
     }
 
+    @Test
+    void anIndexersObjectOfTheArchiveThatWasNotCopiedBreaksNoLaterOne() {
+        Scene shop = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), BROKERS);
+        SimBucket to = new SimBucket(shop.world);
+        shop.cluster.node("object-log-1").kill();
+        shop.until(
+                "the indexer archives",
+                () -> ArchiveState.of(shop.cluster.state()).claim().node().equals("indexer-1"));
+        shop.runMillis(2000);
+        SimBucket.Rule late = shop.cluster
+                .bucket()
+                .hold(call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(Archive.PREFIX));
+        shop.world.await(shop.clients.commit(SettingsCommand.Configure.retainingOnBrokers(60_000)));
+        shop.until("its put", () -> late.hits() > 0);
+        move(shop, shop.cluster.bucket(), to);
+
+        shop.cluster.moveBucket("indexer-1", to);
+        long moved = shop.cluster.state().version();
+        late.lift();
+        shop.until("it goes on", () -> ArchiveState.of(shop.cluster.state()).covers(moved));
+
+        assertThat(shop.world.await(new Archive(shop.app, to.view(shop.app)).read()))
+                .hasValueSatisfying(found -> assertThat(found.state().version()).isGreaterThanOrEqualTo(moved));
+    }
+
     private static void move(Scene shop, SimBucket from, SimBucket to) {
         move(shop, shop.cluster.attach("mover"), from, to, false);
     }
@@ -511,6 +538,13 @@ public class BucketMoveTest {
                 false);
 
         assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("do not all show the same bucket");
+        assertThat(scene.cluster.state().fences()).isEmpty();
+    }
+
+    @Test
+    void aMoveToTheBucketInUseFencesNobody() {
+        scene.call(0).await();
+        scene.world.await(moveTo(old));
         assertThat(scene.cluster.state().fences()).isEmpty();
     }
 

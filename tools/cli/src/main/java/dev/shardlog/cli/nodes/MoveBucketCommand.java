@@ -9,6 +9,7 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.metadata.move.BucketMove;
+import dev.shardlog.metadata.move.Followers;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.BucketFiles;
 import dev.shardlog.node.config.NodeConfig;
@@ -25,16 +26,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "move-bucket", description = "Fence a running cluster's bucket, and copy it to another.")
+@Command(name = "move-bucket", description = "Move a running cluster to another bucket.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
 public final class MoveBucketCommand extends CliCommand {
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
@@ -59,12 +63,38 @@ public final class MoveBucketCommand extends CliCommand {
     protected void run(PrintWriter out) throws IOException, InterruptedException {
         OutsideBucket target = OutsideBucket.read(to);
         BucketFiles nodes = new BucketFiles(nodeFiles.isEmpty() ? localFiles() : nodeFiles);
-        long bytes = move(nodes.files().getFirst(), target, out);
-        nodes.name(target);
-        out.printf(
-                "The cluster's bucket is now %s, after copying %,d bytes. The files of %d nodes name it.%n"
-                        + "Name it in any other node's files too, and then restart every node.%n",
-                target.name(), bytes, nodes.files().size());
+        Path file = nodes.files().getFirst();
+        NodeConfig config = NodeConfig.read(file);
+        Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        CompletableFuture<Void> fatal = new CompletableFuture<>();
+        try (EventLoop loop = new EventLoop("move-bucket", config.timings(), fatal::completeExceptionally);
+                S3Folders from = new S3Folders(loop, config, config.bucket().with(secrets.bucket(), file));
+                S3Folders into = new S3Folders(loop, config, target.place().with(target.keys(), file))) {
+            SocketNetwork network = new SocketNetwork(loop, config.credentials(secrets, file));
+            MetadataClient metadata = loop.call(() -> new MetadataClient(
+                    loop, network, List.copyOf(config.metadata().values())));
+            long bytes = await(loop, fatal, () -> {
+                BucketMove move = new BucketMove(loop, network, metadata, from, into, FORMATS, acceptsLoss);
+                return reporting(loop, move, move.run(), out);
+            });
+            nodes.name(target);
+            out.printf(
+                    "The cluster's bucket is now %s, after copying %,d bytes. The files of %d nodes name it.%n",
+                    target.name(), bytes, nodes.files().size());
+            Set<String> changed = nodes.files().stream()
+                    .map(each -> NodeConfig.read(each).name())
+                    .collect(Collectors.toSet());
+            List<String> behind = await(
+                    loop, fatal, () -> new Followers(loop, network, metadata, into.addresses(), changed).behind());
+            out.println(
+                    behind.isEmpty()
+                            ? "Every indexer and object-log service has followed."
+                            : "These have not followed yet: " + String.join(", ", behind)
+                                    + ". Each does so by itself, once it runs and its files name the bucket.");
+            if (!nodeFiles.isEmpty()) {
+                out.println("Repeat this on each other host, where it only changes the files.");
+            }
+        }
     }
 
     private List<Path> localFiles() throws IOException {
@@ -73,22 +103,24 @@ public final class MoveBucketCommand extends CliCommand {
                 .toList();
     }
 
-    private long move(Path file, OutsideBucket bucket, PrintWriter out) throws IOException, InterruptedException {
-        NodeConfig config = NodeConfig.read(file);
-        Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
-        CompletableFuture<Long> copied = new CompletableFuture<>();
-        try (EventLoop loop = new EventLoop("move-bucket", config.timings(), copied::completeExceptionally);
-                S3Folders source = new S3Folders(loop, config, config.bucket().with(secrets.bucket(), file));
-                S3Folders target = new S3Folders(loop, config, bucket.place().with(bucket.keys(), file))) {
-            SocketNetwork network = new SocketNetwork(loop, config.credentials(secrets, file));
-            loop.execute(() -> {
-                MetadataClient metadata = new MetadataClient(
-                        loop, network, List.copyOf(config.metadata().values()));
-                BucketMove move = new BucketMove(loop, network, metadata, source, target, FORMATS, acceptsLoss);
-                loop.every(PROGRESS_PERIOD, () -> out.printf("  %,d bytes are copied%n", move.copiedBytes()));
-                loop.when(move.run(), done -> copied.complete(move.copiedBytes()), copied::completeExceptionally);
-            });
-            return copied.get();
+    /** Prints the progress until the move has ended, and gives the bytes that it has copied. */
+    private static CompletableFuture<Long> reporting(
+            Loop loop, BucketMove move, CompletableFuture<?> moved, PrintWriter out) {
+        loop.every(PROGRESS_PERIOD, () -> {
+            if (!moved.isDone()) {
+                out.printf("  %,d bytes are copied%n", move.copiedBytes());
+            }
+        });
+        return moved.thenApply(done -> move.copiedBytes());
+    }
+
+    private static <T> T await(Loop loop, CompletableFuture<?> fatal, Supplier<CompletableFuture<T>> step)
+            throws InterruptedException {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var _ = fatal.whenComplete((never, error) -> result.completeExceptionally(error));
+        loop.execute(() -> loop.when(step.get(), result::complete, result::completeExceptionally));
+        try {
+            return result.get();
         } catch (ExecutionException error) {
             throw Failure.of(error);
         }

@@ -4,9 +4,11 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.StopVerdicts;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +31,19 @@ public final class CanStopCommand extends CliCommand {
     protected void run(PrintWriter out) throws IOException, InterruptedException {
         try (HttpApi api = cluster.connect()) {
             new StopVerdicts(api, out, Duration.ofSeconds(seconds)).awaitDispensable(node);
+            // The verdict stands without this.
+            out.println(node + " can stop."
+                    + api.status()
+                            .thenApply(this::releaseIn)
+                            .exceptionally(unknown -> "")
+                            .join());
         }
-        out.println(node + " can stop.");
+    }
+
+    private String releaseIn(Status status) {
+        return status.nodes().stream()
+                .filter(each -> each.name().equals(node) && !each.release().isEmpty())
+                .map(each -> " It runs " + each.release() + ", at formats up to " + each.format() + ".")
+                .collect(Collectors.joining());
     }
 }

@@ -46,13 +46,15 @@ public final class StatusCommand extends CliCommand {
         printBackends(status, out);
         out.println();
         printLayout(status.layout(), out);
-        TextTable nodes = new TextTable("NODE", "ZONE", "STATE", "RELEASE", "SHARDS", "STORED", "API", "WAITING FOR");
+        TextTable nodes =
+                new TextTable("NODE", "ZONE", "STATE", "RELEASE", "FORMAT", "SHARDS", "STORED", "API", "WAITING FOR");
         status.nodes()
                 .forEach(node -> nodes.add(
                         node.name(),
                         node.zone(),
                         node.liveness(),
                         node.release(),
+                        node.format() == 0 ? "" : node.format(),
                         node.shards() == 0 ? "" : node.shards(),
                         size(node.figures().get(Condition.STORED_BYTES)),
                         node.http(),

@@ -26,7 +26,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Writes, gets and searches through the Java client until it is finished. It repeats nothing, so any failed request fails the test. */
 final class CheckedLoad implements AutoCloseable {
-    private static final String INDEX = "shop";
     private static final String TALLY = "tally";
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final int WRITES_PER_NEW_FIELD = 5;
@@ -37,6 +36,7 @@ final class CheckedLoad implements AutoCloseable {
 
     private record Place(int shard, long position) {}
 
+    private final String index;
     private final ShardlogClient client;
     private final HttpApi api;
     private final Producer producer;
@@ -46,11 +46,12 @@ final class CheckedLoad implements AutoCloseable {
     private volatile int written;
     private volatile boolean finishing;
 
-    CheckedLoad(ClusterFile cluster) {
+    CheckedLoad(ClusterFile cluster, String index) {
+        this.index = index;
         client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust());
         api = client.http();
         producer = client.newProducer(ProducerOptions.DEFAULT);
-        await(producer.append(List.of(Write.upsert(INDEX, TALLY, "{\"sold\": 0}"))));
+        await(producer.append(List.of(Write.upsert(index, TALLY, "{\"sold\": 0}"))));
         write();
         repeat(this::write);
         repeat(this::read);
@@ -72,7 +73,7 @@ final class CheckedLoad implements AutoCloseable {
         String id = "p" + n;
         String product = "{\"n\": %d, \"field_%d\": true}".formatted(n, Math.min(n / WRITES_PER_NEW_FIELD, 500));
         List<Ack> acks = await(
-                producer.append(List.of(Write.upsert(INDEX, id, product), Write.add(INDEX, TALLY, "{\"sold\": 1}"))));
+                producer.append(List.of(Write.upsert(index, id, product), Write.add(index, TALLY, "{\"sold\": 1}"))));
         acknowledged.put(new Place(acks.get(0).shard(), acks.get(0).position()), id);
         acknowledged.put(new Place(acks.get(1).shard(), acks.get(1).position()), TALLY);
         written = n + 1;
@@ -80,15 +81,15 @@ final class CheckedLoad implements AutoCloseable {
 
     private void read() throws InterruptedException {
         int known = written;
-        assertThat(await(api.get(INDEX, "p" + (known - 1)))).isPresent();
-        await(api.refresh(INDEX));
+        assertThat(await(api.get(index, "p" + (known - 1)))).isPresent();
+        await(api.refresh(index));
         assertSum(known);
         Thread.sleep(PAUSE);
     }
 
     private void assertSum(long count) {
         JsonNode found = await(api.search(
-                INDEX,
+                index,
                 "{\"query\": {\"range\": {\"n\": {\"lt\": %d}}}, \"aggs\": {\"all\": {\"stats\": {\"field\": \"n\"}}}}"
                         .formatted(count)));
         assertThat(found.at("/aggregations/all/count").longValue()).isEqualTo(count);
@@ -106,12 +107,16 @@ final class CheckedLoad implements AutoCloseable {
         }
     }
 
-    /** Checks that the log has each write once, where it was acknowledged, and that every replica has applied them all. */
-    void finish() throws ExecutionException, InterruptedException {
+    void stop() throws ExecutionException, InterruptedException {
         finishing = true;
         for (Future<?> loop : loops) {
             loop.get();
         }
+    }
+
+    /** Checks that the log has each write once, where it was acknowledged, and that every replica has applied them all. */
+    void finish() throws ExecutionException, InterruptedException {
+        stop();
         Map<Place, String> logged = new HashMap<>();
         for (int shard = 0; shard < client.shards(); shard++) {
             readLog(shard, logged);
@@ -120,9 +125,9 @@ final class CheckedLoad implements AutoCloseable {
             assertThat(digest.agree()).as(digest.toString()).isTrue();
         }
         assertThat(logged).containsAllEntriesOf(acknowledged).hasSize(acknowledged.size() + 1);
-        await(api.refresh(INDEX));
+        await(api.refresh(index));
         assertSum(written);
-        assertThat(await(api.get(INDEX, TALLY))
+        assertThat(await(api.get(index, TALLY))
                         .orElseThrow()
                         .at("/_source/sold")
                         .intValue())
@@ -133,7 +138,7 @@ final class CheckedLoad implements AutoCloseable {
         LogPage page = await(api.read(shard, 0, 1000, Duration.ZERO));
         for (; !page.records().isEmpty(); page = await(api.read(shard, page.next(), 1000, Duration.ZERO))) {
             for (LogRecord record : page.records()) {
-                if (record.write().index().equals(INDEX)) {
+                if (record.write().index().equals(index)) {
                     logged.put(
                             new Place(shard, record.position()), record.write().id());
                 }

@@ -144,10 +144,7 @@ class FormatsTest {
 
     /** Otherwise this release could not run beside the one before. */
     @Test
-    void theLevelBeforeThisReleasesIsPinned() {
-        if (Levels.OWN.least() < Levels.OWN.highest()) {
-            assertThat(Pins.OF_CHECKOUT.folder().resolve("level-" + Levels.OWN.least()))
-                    .isDirectory();
-        }
+    void theLevelBeforeThisReleasesIsPinned() throws IOException {
+        assertThat(Pins.OF_CHECKOUT.previousRelease()).matches("\\p{XDigit}{40}");
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cli.Shardlog;
-import dev.shardlog.runtime.Levels;
 import dev.shardlog.testkit.Pins;
 import java.io.File;
 import java.io.IOException;
@@ -13,25 +12,22 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The command {@code shardlog} of one release. */
-record Launcher(Path file) {
-    /** This build, which calls itself by these levels. Its handshakes, metadata and finalising then go by them. */
-    static Launcher ofThisBuild(Levels levels, Path dir) throws IOException {
-        Path resources = Files.createDirectories(dir.resolve("dev/shardlog/runtime"));
-        Files.writeString(
-                resources.resolve("release.properties"),
-                "name=" + levels.release() + "\nlevel=" + levels.highest() + "\n");
-        Path file = dir.resolve("shardlog");
+record Launcher(Path file, String classpath) {
+    static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+    /** This build, as the tests have compiled it. */
+    static Launcher ofThisBuild(Path dir) throws IOException {
+        Path file = Files.createDirectories(dir).resolve("shardlog");
+        String classpath = System.getProperty("java.class.path");
         Files.writeString(
                 file,
                 "#!/bin/sh\nCLASSPATH='%s' exec '%s' --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx256m %s \"$@\"\n"
-                        .formatted(
-                                dir + File.pathSeparator + System.getProperty("java.class.path"),
-                                Path.of(System.getProperty("java.home"), "bin", "java"),
-                                Shardlog.class.getName()));
+                        .formatted(classpath, JAVA, Shardlog.class.getName()));
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
-        return new Launcher(file);
+        return new Launcher(file, classpath);
     }
 
     /** A commit of this repository. It is unpacked once, and its launcher builds it. */
@@ -45,7 +41,27 @@ record Launcher(Path file) {
             Files.delete(archive);
             Files.move(draft, tree);
         }
-        return new Launcher(tree.resolve("shardlog"));
+        Path file = tree.resolve("shardlog");
+        run(List.of(file.toString(), "--version"));
+        try (Stream<Path> builds = Files.list(tree.resolve("target/builds"))) {
+            Path build = builds.filter(each -> Files.exists(each.resolve("ready")))
+                    .findAny()
+                    .orElseThrow();
+            return new Launcher(file, build.resolve("lib") + File.separator + "*");
+        }
+    }
+
+    /** Whether this checkout is a copy of the files alone, or a shallow clone that ends after the commit. A whole history must have it. */
+    static boolean historyEndsBefore(String commit) throws IOException, InterruptedException {
+        if (!Files.exists(Pins.CHECKOUT.resolve(".git"))) {
+            return true;
+        }
+        String checkout = Pins.CHECKOUT.toString();
+        return run(List.of("git", "-C", checkout, "rev-parse", "--is-shallow-repository"))
+                        .startsWith("true")
+                && run(List.of("git", "-C", checkout, "rev-list", "--all"))
+                        .lines()
+                        .noneMatch(commit::equals);
     }
 
     /** Returns what it printed. */

@@ -3,7 +3,7 @@ package dev.shardlog.node.roles;
 import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.bucket.BucketUse;
-import dev.shardlog.bucket.CheckedBucket;
+import dev.shardlog.bucket.MovableBucket;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.BucketRecord;
@@ -11,6 +11,7 @@ import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.resources.IndexFolders;
 import dev.shardlog.indexer.resources.IndexerTuning;
+import dev.shardlog.node.BucketFollower;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
@@ -36,9 +37,9 @@ final class IndexerRole {
     private IndexerRole() {}
 
     /** The key of a snapshot's pointer in the metadata is also the folder of its objects. */
-    private static CheckedBucket checkedBucket(Host host) {
+    private static MovableBucket checkedBucket(Host host) {
         BucketRecord record = BucketRecord.ofSnapshots(host.metadata());
-        return new CheckedBucket(
+        return new MovableBucket(
                 host.loop(),
                 host.network(),
                 host.bucket(),
@@ -61,7 +62,11 @@ final class IndexerRole {
         plan.requireFit();
         CompletableFuture<Done> warm = new CompletableFuture<>();
         RecoverableBucket bucket = host.build(() -> {
-            CheckedBucket checked = checkedBucket(host);
+            MovableBucket checked = checkedBucket(host);
+            BucketFollower.start(node, host, checked, () -> {
+                checked.moveTo(host.reopenBucket());
+                return Done.now();
+            });
             return new RecoverableBucket(
                     host.loop(),
                     host.metadata(),

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.node.BucketFollower;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.ClusterOptions;
@@ -79,6 +80,9 @@ final class ObjectLogRole {
                         ArchiveTuning.DEFAULT);
                 service.reportThrough(new MirrorKeeper(mirroring, host.presence())::describe);
             }
+            // Its catalogs and recovered tails are of one bucket, and a seal must not record an end that the next one
+            // lacks.
+            BucketFollower.start(node, host, checked, node::startOver);
             return service;
         });
     }
