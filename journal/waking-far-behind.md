@@ -21,4 +21,6 @@ Such a copy still begins no limit. But under one, feeds get half of its speed, a
 
 The second run caught up, but in 44 s. Half of the speed was taken of applying, where indexing was the slower stage. And the peer lent no files, since a paced flood keeps it 1.5 s behind; it now lends up to 10 s.
 
+A third flaw showed on quiet cores. A copy far slower than the rest is left to itself, and that was judged by applying. But one whose buffer is full applies only as fast as it indexes, so the reload was not halved. Its speed of indexing now counts too, against the best that the others have shown in the flood. Their present speed would not do, since halving the flood lowers it.
+
 **Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, `FeedCreditTest.aCopyCatchesUpDuringAFlood`, and `scenarios/cold-indexer.json`.

@@ -80,6 +80,10 @@ public final class FeedCredit {
     private String cause = "";
     private double rate;
     private double speed;
+
+    /** The best speed at which the serving copies have indexed under this limit. */
+    private double mostIndexedPerS;
+
     private double credit;
     private double reserve;
     private double usualPerS;
@@ -215,6 +219,7 @@ public final class FeedCredit {
         // One full buffer stops only that copy, which its applying then shows.
         boolean full = slower(indexers, copy -> copy.isShortOfRoom ? 1 : 0) == 1;
         speed = Math.max(LEAST_PER_S, slower(appliers, copy -> copy.applying.bestSpeed()));
+        mostIndexedPerS = Math.max(limited ? mostIndexedPerS : 0, slower(indexers, copy -> copy.indexing.usualSpeed()));
         double harmless =
                 isSteady() ? HALT_S * load : steadyS < HALT_S && speed == LEAST_PER_S ? share * FIRST_WRITES : 0;
         boolean swamped = backlog > harmless && slower(appliers, copy -> copy.applying.isFlooded() ? 0 : 1) == 0;
@@ -247,8 +252,12 @@ public final class FeedCredit {
 
     /** A copy that is catching up begins no limit. But it is no faster than the rest, so a flood must leave it some of its speed. */
     private double rateToRecover(List<Copy> heard) {
+        // One whose buffer is full applies only as fast as it indexes, so either stage may show that it is sound.
         return heard.stream()
-                .filter(copy -> copy.recovering && copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed)
+                .filter(copy -> copy.recovering
+                        && (copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed
+                                || (copy.hasTextBacklog
+                                        && copy.indexing.usualSpeed() >= SHARE_TO_FOLLOW * mostIndexedPerS)))
                 .mapToDouble(copy -> copy.throughput() / 2)
                 .min()
                 .orElse(Double.MAX_VALUE);

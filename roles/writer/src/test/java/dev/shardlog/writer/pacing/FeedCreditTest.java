@@ -392,6 +392,29 @@ class FeedCreditTest {
         assertThat(second.recovering).isFalse();
     }
 
+    /** The copy that keeps up has room, and so applies in a tenth of its time. The other applies only as fast as it indexes. */
+    @Test
+    void alsoIfItsBufferIsFullOfText() {
+        setSpeed(10 * SPEED);
+        replicas.forEach(replica -> replica.roomForText = 4L * SPEED);
+        feed(LIGHT, 20);
+        feed(3 * SPEED, 20);
+        returnBehind(3 * SPEED);
+        assertThat(feed(3 * SPEED, 25)).isGreaterThan(SPEED * 45L / 100);
+        assertThat(second.recovering).isFalse();
+    }
+
+    @Test
+    void butNotIfItIsFarSlowerThanTheOther() {
+        setSpeed(10 * SPEED);
+        replicas.forEach(replica -> replica.roomForText = 4L * SPEED);
+        feed(3 * SPEED, 20);
+        second.indexesPerSecond = SPEED / 5;
+        returnBehind(3 * SPEED);
+        feed(3 * SPEED, 15);
+        assertThat(feed(3 * SPEED, 30)).isGreaterThan(SPEED * 90L / 100);
+    }
+
     @Test
     void aFloodThatBeginsWhileTheLastCopyCatchesUpIsLimited() {
         feed(SPEED / 2, 20);
