@@ -199,6 +199,11 @@ public record Timings(double scale) {
         return millis(800);
     }
 
+    /** The same while that confirms, but so slowly that the shard would leave it again. */
+    public Duration slowLeadIn() {
+        return millis(4000);
+    }
+
     /** Between a takeover's seals, while none is answered. */
     public Duration sealResend() {
         return millis(1000);

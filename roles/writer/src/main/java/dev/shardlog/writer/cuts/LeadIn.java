@@ -14,13 +14,15 @@ import dev.shardlog.runtime.Loop;
  * and no client waits for a copy. They go to a segment that is never linked, and so is cleaned up like any orphan.
  *
  * <p>A <em>round</em> ends when all that was sent before it began is confirmed. A cold path makes rounds long, so a
- * fixed number of them fits the lead-in's length to the need.
+ * fixed number of them fits the lead-in's length to the need. It is cut short after a while, unless its rounds are so long
+ * that the shard would move only to fall back.
  */
 public final class LeadIn implements Loglet.Listener {
     private static final int ROUNDS = 4;
 
     final Destination destination;
 
+    private final Loop loop;
     private final SegmentId spare;
     private final long maxRoundBytes;
     private final Loglet.Appender appender;
@@ -28,18 +30,36 @@ public final class LeadIn implements Loglet.Listener {
     private long appended;
     private long roundEnd;
     private long roundBytes;
+    private long roundBeganNs;
     private int rounds;
+    private boolean wasSlow;
+    private boolean isOverdue;
     private boolean over;
 
     /** It copies about {@code maxRoundBytes} in a round at most, and so holds twice that. */
     LeadIn(Loop loop, Backend backend, Destination destination, SegmentId spare, long maxRoundBytes, Runnable onOver) {
+        this.loop = loop;
         this.destination = destination;
         this.spare = spare;
         this.maxRoundBytes = maxRoundBytes;
         this.onOver = onOver;
         this.appender = backend.loglet(spare, destination.placement()).open(this);
         beginRound();
-        loop.schedule(loop.timings().leadIn(), this::end);
+        loop.schedule(loop.timings().leadIn(), this::cutShort);
+    }
+
+    /** A target that confirms nothing is tried all the same, since only writes can show that it is dead. */
+    private void cutShort() {
+        isOverdue = true;
+        if (over || rounds == 0 || !(wasSlow || isRoundSlow())) {
+            end();
+        } else {
+            loop.schedule(loop.timings().slowLeadIn().minus(loop.timings().leadIn()), this::end);
+        }
+    }
+
+    private boolean isRoundSlow() {
+        return loop.hasBeenAwake(roundBeganNs, loop.timings().slowAppend());
     }
 
     boolean isOver() {
@@ -61,6 +81,7 @@ public final class LeadIn implements Loglet.Listener {
         append(Block.of(spare, appended, 1, new byte[0]));
         roundEnd = appended;
         roundBytes = 0;
+        roundBeganNs = loop.awakeNs();
     }
 
     private void append(Block block) {
@@ -74,7 +95,9 @@ public final class LeadIn implements Loglet.Listener {
         if (over || tail < roundEnd) {
             return;
         }
-        if (++rounds < ROUNDS) {
+        rounds++;
+        wasSlow = isRoundSlow();
+        if (wasSlow || (rounds < ROUNDS && !isOverdue)) {
             beginRound();
         } else {
             end();

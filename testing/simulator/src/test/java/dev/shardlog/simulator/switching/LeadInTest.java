@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.simulator.Scene;
+import dev.shardlog.simulator.SteadyWrites;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,53 @@ class LeadInTest {
         cold.lift();
         scene.awaitSettled(OBJECTS);
         assertThat(scene.verify()).isEqualTo(50);
+    }
+
+    /** A cold path passes the first few copies, and then falls behind the load until its code is compiled. */
+    @Test
+    void noShardMovesToATargetOnlyToLeaveItWhileItWarmsUp() {
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(20));
+        scene.runMillis(1000);
+        putsTake(200);
+        scene.order(OBJECTS);
+        scene.runMillis(150);
+        putsTake(1100);
+        scene.runMillis(2000);
+        putsTake(100);
+        scene.awaitSettled(OBJECTS);
+
+        assertThat(scene.cluster.condition(scene.owner(0)).figures()).containsEntry("fallbacks", 0L);
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(Duration.ofMillis(300));
+    }
+
+    @Test
+    @KnownBug(id = "hang-1612", failsWith = "fallbacks")
+    void norToOneThatIsSilentWhileItWarmsUp() {
+        var _ = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(20));
+        var cold = scene.cluster.bucket().hold(call -> call.verb() == SimBucket.Verb.PUT);
+        scene.order(OBJECTS);
+        scene.runMillis(1800);
+        cold.lift();
+        scene.awaitSettled(OBJECTS);
+
+        assertThat(scene.cluster.condition(scene.owner(0)).figures().get("fallbacks"))
+                .as("fallbacks")
+                .isZero();
+    }
+
+    @Test
+    void aTargetThatStaysSlowIsTriedAllTheSame() {
+        putsTake(600);
+        scene.order(OBJECTS);
+        scene.runMillis(6000);
+        assertThat(scene.cluster.condition(scene.owner(0)).figures()).containsEntry("fallbacks", 1L);
+    }
+
+    private void putsTake(int millis) {
+        SimBucket.Speed local = SimBucket.Speed.LOCAL;
+        scene.cluster
+                .bucket()
+                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(millis, millis + 1), local.get(), local.list(), 1));
     }
 
     @Test
