@@ -25,6 +25,7 @@ public final class Nemesis {
     private final ClockFaults clocks;
     private final FleetChanges fleet;
     private final List<Runnable> faults;
+    private final Extra extra;
 
     /** The faults that a run has besides the usual ones. */
     public enum Extra {
@@ -32,11 +33,14 @@ public final class Nemesis {
         /** Addresses change hands, and the metadata members are restarted on other lists. */
         MOVES,
         /** Metadata members are added and removed by command. */
-        SEATS
+        SEATS,
+        /** A {@link RollingUpgrade}. */
+        UPGRADE
     }
 
     public Nemesis(SimCluster cluster, Clients clients, Extra extra) {
         this.cluster = cluster;
+        this.extra = extra;
         this.world = cluster.world();
         this.random = world.random();
         this.stage = new FaultContext(cluster, clients);
@@ -69,12 +73,16 @@ public final class Nemesis {
         long untilNs = world.nowNs() + period.toNanos();
         int meanGapMillis = 1 << random.nextInt(6, 11);
         cluster.node("operator").every(Duration.ofMillis(500), fleet::turnOffThoseThatLeft);
-        while (world.nowNs() < untilNs) {
+        RollingUpgrade upgrade = extra == Extra.UPGRADE ? new RollingUpgrade(stage) : null;
+        while (world.nowNs() < untilNs || (upgrade != null && upgrade.wantsFaults())) {
             world.runFor(Duration.ofMillis(random.nextInt(2 * meanGapMillis)));
             if (stage.isCalmFor(Duration.ofSeconds(1)) && cluster.trouble().isEmpty()) {
                 disks.allIsWhole();
             }
             stage.pick(faults).run();
+        }
+        if (upgrade != null) {
+            world.runUntil(Duration.ofMinutes(2), "the level to rise", upgrade::isOver);
         }
         world.runUntil(Duration.ofMinutes(1), "the faults to end", () -> stage.isCalmFor(Duration.ZERO));
         orders.keepResuming();

@@ -32,6 +32,7 @@ import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
@@ -98,6 +99,7 @@ public final class SimCluster {
     private final World world;
     private final SimBucket bucket;
     private final SimBucket otherBucket;
+    private final SimReleases releases = new SimReleases();
     private String root = "";
     private final Map<String, SimBucket> strayBuckets = new HashMap<>();
     private final Map<String, MovableBucket> movableBuckets = new HashMap<>();
@@ -161,14 +163,34 @@ public final class SimCluster {
         SimCluster cluster = new SimCluster(world, shape, UnaryOperator.identity());
         cluster.bucket.objects().putAll(mirror.objects());
         cluster.root = folder + "/";
-        cluster.startAll(disk -> {
+        cluster.startFrom(promotion.first(), promotion.term());
+        return cluster;
+    }
+
+    /** Starts a cluster of the previous level. A client that does not follow the metadata stays at that level for good. */
+    static SimCluster ofPreviousLevel(World world, Shape shape, String backend, UnaryOperator<String> zones) {
+        SimCluster cluster = new SimCluster(world, shape, zones);
+        cluster.releases.keepBack(cluster.names());
+        world.wires()
+                .setLevels(name -> cluster.processes.containsKey(name)
+                        ? cluster.releases.of(name).format()
+                        : Levels.OWN.least());
+        cluster.startFrom(SimReleases.atPreviousLevel(ClusterState.UNCREATED.apply(firstCommand(shape, backend))), 1);
+        return cluster;
+    }
+
+    private void startFrom(ClusterState first, int term) {
+        startAll(disk -> {
             try {
-                new MemberDisks(Map.of("member", disk), SimRoles.METADATA).write(promotion.first(), promotion.term());
+                new MemberDisks(Map.of("member", disk), SimRoles.METADATA).write(first, term);
             } catch (IOException impossible) {
                 throw new UncheckedIOException(impossible);
             }
         });
-        return cluster;
+    }
+
+    SimReleases releases() {
+        return releases;
     }
 
     /** What a cluster of this shape is created with. */
@@ -299,7 +321,7 @@ public final class SimCluster {
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         heaps.put(name, parts.heap);
         switch (role) {
-            case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
+            case METADATA -> metadataMembers.put(name, parts.startMetadata(members, releases.of(name)));
             case COORDINATOR -> parts.startCoordinator();
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
@@ -392,7 +414,8 @@ public final class SimCluster {
                 node.network(),
                 Stream.concat(members.stream(), Seating.of(newest).members().stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                releases.of(name));
         metadata.onChange(() -> saw(metadata.state()));
         Map<String, Backend> backends = new HashMap<>();
         Running process = new Running(

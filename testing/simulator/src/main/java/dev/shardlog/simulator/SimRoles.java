@@ -14,6 +14,7 @@ import dev.shardlog.bucket.MovableBucket;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.BackendRegistry;
@@ -90,8 +91,9 @@ public final class SimRoles {
         this.presence = presence;
     }
 
-    MetadataMember startMetadata(List<Address> members) {
-        MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
+    MetadataMember startMetadata(List<Address> members, Release release) {
+        MetadataMember member =
+                new MetadataMember(node, network, node.disk(), node.address(), members, METADATA.with(release));
         member.findMembersIn(metadata::state);
         member.hear(metadata.testimony());
         node.every(node.timings().heartbeat(), () -> presence.report(member.condition()));

@@ -29,6 +29,9 @@ public final class Simulation {
     /** From this seed on, the members change by command instead. */
     public static final long FIRST_WITH_SEATS = 1_500_000_000;
 
+    /** From this seed on, the cluster starts at the previous level, and is upgraded amid the faults. */
+    public static final long FIRST_WITH_UPGRADES = 1_750_000_000;
+
     /** From this seed on, the metadata is destroyed or rewound, and recovered. */
     public static final long FIRST_WITH_DISASTERS = 2_000_000_000;
 
@@ -73,7 +76,8 @@ public final class Simulation {
     public static Summary run(long seed, boolean feeds, Archiving archiving) {
         World world = new World(seed);
         RandomGenerator random = world.random();
-        if (seed % (hasIndexers(seed) ? 4 : 16) != 0) {
+        boolean upgrades = extraOf(seed) == Nemesis.Extra.UPGRADE;
+        if (!upgrades && seed % (hasIndexers(seed) ? 4 : 16) != 0) {
             world.wires().skipEncoding();
         }
         if (seed % 3 == 0) {
@@ -90,11 +94,10 @@ public final class Simulation {
                 RETENTIONS.get(random.nextInt(RETENTIONS.size())));
         List<String> story = List.of();
         try {
-            SimCluster cluster = new SimCluster(
-                    world,
-                    shape,
-                    random.nextBoolean() ? SimCluster.BROKERS : SimCluster.OBJECTS,
-                    name -> zoneOf(name, seed));
+            String backend = random.nextBoolean() ? SimCluster.BROKERS : SimCluster.OBJECTS;
+            SimCluster cluster = upgrades
+                    ? SimCluster.ofPreviousLevel(world, shape, backend, name -> zoneOf(name, seed))
+                    : new SimCluster(world, shape, backend, name -> zoneOf(name, seed));
             ChainWatch chains = new ChainWatch();
             cluster.watch(chains);
             cluster.watch(Simulation::requireNoAlarm);
@@ -123,12 +126,7 @@ public final class Simulation {
                 return new Summary(
                         world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
             }
-            Nemesis nemesis = new Nemesis(
-                    cluster,
-                    clients,
-                    seed >= FIRST_WITH_SEATS
-                            ? Nemesis.Extra.SEATS
-                            : seed >= FIRST_WITH_MOVES ? Nemesis.Extra.MOVES : Nemesis.Extra.NONE);
+            Nemesis nemesis = new Nemesis(cluster, clients, extraOf(seed));
             story = nemesis.story();
             boolean waits = false;
             try {
@@ -139,6 +137,10 @@ public final class Simulation {
                     throw stuck;
                 }
             }
+            if (!world.wires().tooNew().isEmpty()) {
+                throw new AssertionError(
+                        "a change lacks its gate: " + world.wires().tooNew());
+            }
             return new Summary(world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), waits);
         } catch (RuntimeException | AssertionError broken) {
             throw new AssertionError(
@@ -146,6 +148,15 @@ public final class Simulation {
                             + String.join("\n  ", story),
                     broken);
         }
+    }
+
+    private static Nemesis.Extra extraOf(long seed) {
+        if (seed < FIRST_WITH_MOVES || seed >= FIRST_WITH_DISASTERS) {
+            return Nemesis.Extra.NONE;
+        }
+        return seed >= FIRST_WITH_UPGRADES
+                ? Nemesis.Extra.UPGRADE
+                : seed >= FIRST_WITH_SEATS ? Nemesis.Extra.SEATS : Nemesis.Extra.MOVES;
     }
 
     /** Whatever a takeover cuts off here was never durable, or lies in a gap. */

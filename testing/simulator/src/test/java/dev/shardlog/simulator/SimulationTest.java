@@ -43,6 +43,15 @@ class SimulationTest {
     }
 
     @Test
+    void seedsThatRaiseTheLevelKeepEveryPromise() {
+        assertThat(LongStream.range(0, 15)
+                        .parallel()
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_UPGRADES + nth)))
+                .filteredOn(Simulation.Summary::waits)
+                .hasSizeLessThan(2);
+    }
+
+    @Test
     void seedsThatDestroyTheMetadataLoseOnlyWhatAnOperatorAccepts() {
         assertThat(LongStream.range(0, 70)
                         .parallel()

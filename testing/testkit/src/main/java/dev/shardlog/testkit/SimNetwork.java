@@ -37,7 +37,7 @@ public final class SimNetwork implements Network {
         CompletableFuture<R> result = new CompletableFuture<>();
         Loop.Timer timer = node.schedule(
                 timeout, () -> result.completeExceptionally(Failure.unknown(to.host() + " did not answer in time")));
-        Wires.Copy<Request<R>> sent = wires.copy(request, request.getClass());
+        Wires.Copy<Request<R>> sent = wires.copy(request, request.getClass(), node.name(), to.host());
         node.cpu().chargeMessage(sent.bytes());
         Wires.Message back = new Wires.Message(to.host(), node.name(), request, true);
         Consumer<Runnable> reply = arrive -> wires.send(
@@ -52,7 +52,8 @@ public final class SimNetwork implements Network {
                 new Wires.Message(node.name(), to.host(), request, false),
                 server -> {
                     BiConsumer<R, Consumer<R>> answerWith = (answer, receive) -> {
-                        Wires.Copy<R> copied = wires.copy(answer, Wire.answerType(request.getClass()));
+                        Wires.Copy<R> copied =
+                                wires.copy(answer, Wire.answerType(request.getClass()), node.name(), server.name());
                         server.cpu().chargeMessage(copied.bytes());
                         reply.accept(() -> {
                             node.cpu().chargeMessage(copied.bytes());

@@ -2,6 +2,7 @@ package dev.shardlog.testkit;
 
 import static dev.shardlog.runtime.Invariants.require;
 
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
@@ -11,9 +12,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** What lies between the nodes. It delays every message, and can lose, double, reorder and hold them. */
 public final class Wires {
@@ -37,6 +41,8 @@ public final class Wires {
     private final Map<String, String> redirects = new HashMap<>();
     private final List<Interception<Message>> rules = new ArrayList<>();
     private Function<Message, Duration> extraDelay = message -> Duration.ZERO;
+    private final Set<String> tooNew = new TreeSet<>();
+    private ToIntFunction<String> levels = name -> Integer.MAX_VALUE;
     private double chaos;
     private boolean encodes = true;
     private boolean refusing;
@@ -82,17 +88,36 @@ public final class Wires {
         encodes = false;
     }
 
+    /** Encodes each message at the lower of its ends' levels, which are given by their names. */
+    public void setLevels(ToIntFunction<String> ofNode) {
+        levels = ofNode;
+    }
+
+    /** Why messages could not be encoded at their connection's level. */
+    public List<String> tooNew() {
+        return List.copyOf(tooNew);
+    }
+
     /** A value as its receiver gets it. Its size is 0 if it was not encoded. */
     record Copy<T>(T value, int bytes) {}
 
     @SuppressWarnings("unchecked")
-    <T> Copy<T> copy(T value, Type type) {
+    <T> Copy<T> copy(T value, Type type, String one, String other) {
         if (!encodes) {
             return new Copy<>(value, 0);
         }
-        byte[] bytes = Wire.encode(value);
+        byte[] bytes = encode(value, Math.min(levels.applyAsInt(one), levels.applyAsInt(other)));
         require(bytes.length <= Network.MAX_MESSAGE_BYTES, "a message fits what a socket would carry");
         return new Copy<>((T) Wire.decode(bytes, 0, bytes.length, type), bytes.length);
+    }
+
+    private byte[] encode(Object value, int level) {
+        try {
+            return Wire.encode(value, level);
+        } catch (Failure refusal) {
+            tooNew.add(refusal.getMessage());
+            throw refusal;
+        }
     }
 
     void attach(SimNode node) {
