@@ -65,7 +65,7 @@ public final class Borrowing {
         }
         Member lender = lenders.getFirst();
         return worker.run(this::soundFiles)
-                .thenCompose(held -> round(lender, held, 1))
+                .thenCompose(held -> round(lender, held, 1, Long.MAX_VALUE))
                 .thenApply(done -> true)
                 .exceptionallyCompose(error -> {
                     LOG.debug(
@@ -76,7 +76,8 @@ public final class Borrowing {
                 });
     }
 
-    private CompletableFuture<Done> round(Member lender, List<IndexFiles.Identity> held, int number) {
+    /** If a round is not much smaller than the one before, files are made as quickly as they are copied, and more rounds gain nothing. */
+    private CompletableFuture<Done> round(Member lender, List<IndexFiles.Identity> held, int number, long lastBytes) {
         long beganNs = node.loop.nowNs();
         return node.network
                 .call(
@@ -90,15 +91,27 @@ public final class Borrowing {
                     return worker.run(() -> number > 1 ? Done.DONE : keepOnly(held, loan))
                             .thenCompose(room -> copy(lender, loan))
                             .thenCompose(copied -> worker.run(() -> keepOnly(loan.files(), loan)))
-                            .thenCompose(kept -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
-                                    ? round(lender, loan.files(), number + 1).exceptionally(error -> kept)
-                                    : Done.now());
+                            .thenCompose(kept -> {
+                                LOG.info(
+                                        "partition {} has copied {} MiB from {} in {} ms",
+                                        partition,
+                                        loan.bytes() >> 20,
+                                        lender.name(),
+                                        Duration.ofNanos(node.loop.nowNs() - beganNs)
+                                                .toMillis());
+                                return number < MOST_ROUNDS
+                                                && node.loop.hasElapsed(beganNs, SHORT_ROUND)
+                                                && loan.bytes() < lastBytes / 2
+                                        ? round(lender, loan.files(), number + 1, loan.bytes())
+                                                .exceptionally(error -> kept)
+                                        : Done.now();
+                            });
                 });
     }
 
     private CompletableFuture<Done> copy(Member lender, Loan loan) {
         SegmentMessages.Offer all = new SegmentMessages.Offer(loan.id(), loan.bytes(), 0, false, false);
-        return new Transfer(node, partition, folder, worker, all, "")
+        return new Transfer(node, partition, folder, worker, all, Transfer.Pace.LOAN, "")
                 .run(lender::address)
                 .whenComplete((done, error) -> node.counts.takenBytes += error == null ? loan.bytes() : 0);
     }

@@ -182,8 +182,14 @@ final class SegmentIntake {
                 });
             }
         };
-        Transfer transfer =
-                new Transfer(node, copy.partition().id(), copy.store().folder(), worker, offer, id + ".");
+        Transfer transfer = new Transfer(
+                node,
+                copy.partition().id(),
+                copy.store().folder(),
+                worker,
+                offer,
+                offer.fresh() ? Transfer.Pace.FRESH : Transfer.Pace.MERGED,
+                id + ".");
         node.loop.when(
                 transfer.run(() -> leader != null && offered.containsKey(id) ? leader.member.address() : null)
                         .exceptionallyCompose(error -> transfer.deleteAll().thenApply(deleted -> {

@@ -24,17 +24,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies some files from a peer into a folder, a few pieces at a time, and checks each against the checksum that it was listed with. */
 final class Transfer {
-    private static final int FRESH_WINDOW = 4;
-    private static final int BULK_WINDOW = 2;
+    /** The rates are those of the usual pieces. A bound leaves the log and the searches their share of both nodes. */
+    enum Pace {
+        /** Searches wait for it. */
+        FRESH(4, Duration.ZERO),
 
-    /** About 100 MB a second with the usual pieces, so that the log and the searches keep their share of both nodes. */
-    private static final Duration BULK_GAP = Duration.ofMillis(5);
+        /** Up to 250 MB a second, since a partition lacks a copy, and a reload makes new files at about 80. */
+        LOAN(4, Duration.ofMillis(2)),
+
+        /** Up to 100 MB a second. */
+        MERGED(2, Duration.ofMillis(5));
+
+        private final int window;
+        private final Duration gap;
+
+        Pace(int window, Duration gap) {
+            this.window = window;
+            this.gap = gap;
+        }
+    }
 
     private final SegmentExchange node;
     private final int partition;
     private final CheckedFolder folder;
     private final Worker worker;
     private final Offer offer;
+    private final Pace pace;
     private final String prefix;
     private final ArrayDeque<CompletableFuture<Piece>> asked = new ArrayDeque<>();
     private final CompletableFuture<Done> result = new CompletableFuture<>();
@@ -47,12 +62,20 @@ final class Transfer {
     private @Nullable IndexOutput out;
 
     /** @param prefix what every file's name must start with */
-    Transfer(SegmentExchange node, int partition, CheckedFolder folder, Worker worker, Offer offer, String prefix) {
+    Transfer(
+            SegmentExchange node,
+            int partition,
+            CheckedFolder folder,
+            Worker worker,
+            Offer offer,
+            Pace pace,
+            String prefix) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
         this.worker = worker;
         this.offer = offer;
+        this.pace = pace;
         this.prefix = prefix;
     }
 
@@ -104,14 +127,14 @@ final class Transfer {
             giveUp(new Failure(Failure.Kind.GONE, offer.id() + " is no longer on offer"));
             return;
         }
-        while (asked.size() < (offer.fresh() ? FRESH_WINDOW : BULK_WINDOW) && askedBytes < offer.bytes()) {
+        while (asked.size() < pace.window && askedBytes < offer.bytes()) {
             asked.addLast(node.network.call(
                     peer,
                     new Read(partition, offer.id(), askedBytes, node.pieceBytes, offer.fresh()),
                     node.loop.timings().segmentPiece()));
             askedBytes += node.pieceBytes;
         }
-        CompletableFuture<Done> paced = offer.fresh() ? Done.now() : node.loop.sleep(BULK_GAP);
+        CompletableFuture<Done> paced = pace.gap.isZero() ? Done.now() : node.loop.sleep(pace.gap);
         node.loop.when(
                 asked.removeFirst()
                         .thenCompose(piece -> worker.run(() -> write(piece)))
