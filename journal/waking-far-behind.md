@@ -24,3 +24,8 @@ The second run caught up, but in 44 s. Half of the speed was taken of applying, 
 A third flaw showed on quiet cores. A copy far slower than the rest is left to itself, and that was judged by applying. But one whose buffer is full applies only as fast as it indexes, so the reload was not halved. Its speed of indexing now counts too, against the best that the others have shown in the flood. Their present speed would not do, since halving the flood lowers it.
 
 **Test.** `FollowingTest.aCopyThatWakesFarBehindTakesAPeersFilesOrTheSnapshot`, `FeedCreditTest.aCopyCatchesUpDuringAFlood`, and `scenarios/cold-indexer.json`.
+
+## On 32 cores
+
+There the emptied copy needed 102 s. One cause was that its loan went at the pace of merged segments, 100 MB/s at most, while a reload makes about 80 MB/s of files. So each of the four rounds was nearly as long as the first, and no feed was slowed meanwhile.
+A loan now goes at up to 250 MB/s, and a round that is over half the size of the last one ends them. The rate of a reload's files is an estimate. Two runs on shared cores did not isolate this, since the node's warm-up alone took 17 and 24 s there.

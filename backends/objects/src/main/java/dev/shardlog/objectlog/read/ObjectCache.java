@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class ObjectCache {
     private static final Duration IN_USE_FOR = Duration.ofSeconds(2);
 
+    /** What an entry and its key take of the heap. An idle cluster's objects are smaller than that. */
+    private static final int ENTRY_BYTES = 256;
+
     private final class Held {
         final byte[] contents;
         long usedAtNs = loop.nowNs();
@@ -40,7 +43,7 @@ final class ObjectCache {
     void put(String key, byte[] object) {
         remove(key);
         objects.put(key, new Held(object));
-        bytes += object.length;
+        bytes += ENTRY_BYTES + object.length;
         while (bytes > maxBytes) {
             remove(objects.firstEntry().getKey());
         }
@@ -49,7 +52,7 @@ final class ObjectCache {
     /** Evicts nothing that is in use. Readers that take turns with more than fits would otherwise all miss. */
     void offer(String key, byte[] object) {
         if (objects.isEmpty()
-                || bytes + object.length <= maxBytes
+                || bytes + ENTRY_BYTES + object.length <= maxBytes
                 || loop.hasElapsed(objects.firstEntry().getValue().usedAtNs, IN_USE_FOR)) {
             put(key, object);
         }
@@ -57,6 +60,6 @@ final class ObjectCache {
 
     void remove(String key) {
         Held removed = objects.remove(key);
-        bytes -= removed == null ? 0 : removed.contents.length;
+        bytes -= removed == null ? 0 : ENTRY_BYTES + removed.contents.length;
     }
 }
