@@ -59,6 +59,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Judging a bucket's lifecycle rules](lifecycle-rules.md) | A rule that is unread or not understood is never harmless |
 | [Zones in the bundled store](guests-in-other-zones.md) | A key whose holders share a zone gets a copy in another |
 | [Where a write on objects waits](wait-on-objects.md) | Each stage, beside the least that the store allows |
+| [Following a move](following-a-move.md) | Nodes take the new bucket from their own files, and services start over inside their process |
 | [A mirror in another bucket](mirror.md) | The log is packed again, and marks say what is whole |
 
 ## Nodes and their messages
@@ -222,6 +223,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
 | [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
 | [A check of the write path of 0.7.0](check-of-the-write-path-0.7.md) | Elections, power losses, an upgrade and switches on real processes: nothing lost, and some late answers on full cores |
+| [The table of keys](value-keys.md) | The metadata's keys are declared once and pinned; their types and old data stay where they were |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs
