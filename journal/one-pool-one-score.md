@@ -85,5 +85,6 @@ Counting messages again showed [hang-1311](bugs/hang-1311.md).
 
 - **Slots for inverting and merging.** A merge holds its slot for seconds and cannot be interrupted, so searches would wait behind it for longer than the kernel makes them. Delaying a job saves none of its work: only [pacing the feeds](feed-credit.md) does.
 - **Deleting `FanOut`, `ReadShare` and `EarlierOverload`,** as was planned. Nothing has replaced them. The first hedges [by the median of a search's partitions](one-round.md), long before the score sees a delay. The second now [fills one gateway before the next](gateway-cost.md), which the planned rule of the fewest open requests would undo. The third is [still needed by the guard](guard-that-compares.md).
+  Two were later switched off, to be sure. Without `FanOut`'s hurry, a cheap search waited 27 ms for a frozen replica, where `StragglersTest` allows 15. Without `EarlierOverload`, a back-out under overload never finished (`CrowdedSwitchTest`). `ReadShare` is in the HTTP client, which the simulator does not run, and nothing else there chooses a gateway for a read.
 - **Deadlines in searches.** A queue already drops what has waited 2 s, and cancelling covers the rest.
 - **Shedding by random priority** in place of the window reached 84% of the best goodput.

@@ -48,7 +48,7 @@ The allowance for hiccups missed this. It counts only knocks of over 50 ms, and 
 | **Try the brokers while a block is half late, and leave only if they are 25 times as quick** | Chosen. The factor is about the ratio of the two paths on a quiet machine. The first trial of all is cold, and does not count |
 | The same for a backend that confirms nothing | Not built. A dead backend would be left later |
 
-`FallbackTest.aSlowStoreIsLeftOnlyIfBrokersDoFarBetter` has the three cases.
+`FallbackTest.aSlowStoreIsLeftOnlyIfBrokersDoFarBetter` has the three cases. [hang-1612](bugs/hang-1612.md) has what the full size added.
 
 **A test that had passed by its seed.** `theGuardRollsBackADeadStoreOnFullCores` allows 12 s, and failed. Without the change, six seeds took 18, 8, 15, 16, 14 and 14 s.
 The patience with a cold target ran on the clock that stands still while the writer waits for a core, though the target warms up meanwhile. It now runs in real time, and the silence counts from the stall. Eight seeds then took 8 to 12 s, so the limit is still close.
