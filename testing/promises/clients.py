@@ -261,9 +261,9 @@ class Clients:
     def health(self):
         result = self.api.attempt("GET", "/_cluster/health", timeout=3)
         if result["status"] == 200:
-            return self.history.add(
-                "health", **brief(result, colour=result["body"]["status"], reasons=result["body"]["reasons"])
-            )
+            body = result["body"]
+            told = {"colour": body["status"], "reasons": body["reasons"], "mirror_lag": body.get("mirror_lag_millis")}
+            return self.history.add("health", **brief(result, **told))
         return None
 
     def layout(self, wanted=None):

@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import http.client
+import json
 import os
 import re
 import shutil
@@ -14,7 +15,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from machines import SUBNET, Disk, Network, sh
+from machines import SUBNET, Cores, Disk, Network, sh
+from recorder import now
 
 PORT = 14000
 SHAPE = {"metadata": 3, "coordinator": 2, "writer": 3, "broker": 3, "object-log": 2, "object-store": 3, "indexer": 2}
@@ -66,11 +68,14 @@ class Cluster:
         latency="local",
         tls=False,
         indexer_zones=3,
+        same_promises=False,
     ):
+        """With `same_promises`, the judge excuses nothing that another launcher's nodes do."""
+        self.same_promises = same_promises
         self.folder, self.history, self.shards, self.clocks = folder, history, shards, clocks
         self.launcher = str(Path(launcher).resolve())
         self.network, self.nodes, self.retired = Network(), {}, []
-        self.retiring = threading.Lock()
+        self.retiring, self.paces, self.started_at = threading.Lock(), False, 0
         history.add("cluster", shards=shards, retention=retention, latency=latency, tls=tls, rules=6)
         hosts = [
             (role, f"z{n % (indexer_zones if role == 'indexer' else 3) + 1}")
@@ -115,8 +120,11 @@ class Cluster:
     def is_upgraded(self):
         return not any(node.runs_previous for node in self.of())
 
-    def start(self, *nodes):
+    def start(self, *nodes, at_once=False):
         for node in nodes:
+            if self.paces and not at_once and now() < self.started_at + 1:
+                Cores().await_room()
+            self.started_at = now()
             environment = os.environ | {"SHARDLOG_NODE_OPTS": JVM}
             if self.clocks:
                 environment |= {
@@ -127,7 +135,7 @@ class Cluster:
                     "FAKETIME_FORCE_MONOTONIC_FIX": "0",
                     "NO_FAKE_STAT": "1",
                 }
-            node.runs_previous = node.launcher != this_release()
+            node.runs_previous = node.launcher != this_release() and not self.same_promises
             with open(node.home / "log", "ab") as log:
                 node.process = subprocess.Popen(
                     [*self.network.enter(node.ip), node.launcher, "run", "--config", str(node.home / "node.yaml")],
@@ -238,6 +246,20 @@ class Cluster:
             *options,
         )
         return self._house(name, ip, zone)
+
+    def promote(self, bucket):
+        """Makes a new cluster from a mirror alone, on the hosts of this one, which is down. Returns what was said."""
+        for node in self.of():
+            self.retire(node)
+        lines = (self.folder / "hosts.yaml").read_text().splitlines(keepends=True)
+        description, self.homes = self.folder / "promoted.yaml", self.folder / "promoted"
+        kept = "".join(line for line in lines if "object-store" not in line)
+        description.write_text(f"{kept}bucket: {json.dumps(bucket)}\n")
+        said = sh(self.launcher, "init", description, "--out", self.homes, "--promote")
+        self.token = (self.homes / "token").read_text().strip()
+        for name, ip, zone in map(str.split, (self.homes / "hosts").read_text().splitlines()):
+            self.nodes = self.nodes | {name: Node(name, ip, zone, self.homes / name, self.launcher)}
+        return said.split("Move each folder")[0]
 
     def namesake(self, node):
         """Another run of a node, with an empty disk and a new address. The cluster's list keeps the old one."""

@@ -7,6 +7,7 @@ import deletion_cases
 import faults
 import feed_corruptions
 import log_scenarios
+import operator_corruptions
 import scenarios
 import shop_corruptions
 import tier_scenarios
@@ -435,6 +436,7 @@ EXPECTED = {
     green_with_a_dead_node: "health is true",
     **shop_corruptions.EXPECTED,
     **feed_corruptions.EXPECTED,
+    **operator_corruptions.EXPECTED,
 }
 
 
@@ -456,7 +458,10 @@ def sample(trial):
 def selftest(sound):
     """Judges a sound history, and then each doctored copy of it. Returns what the judge got wrong."""
     text = json.dumps(sound)
-    wrong = [f"the sound history breaks '{promise}'" for promise in judge(json.loads(text)).broken]
+    events = json.loads(text)
+    for extend in operator_corruptions.SOUND:
+        extend(events)
+    wrong = [f"the sound history breaks '{promise}'" for promise in judge(events).broken]
     for corrupt, promise in EXPECTED.items():
         events = json.loads(text)
         corrupt(events)

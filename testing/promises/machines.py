@@ -35,6 +35,28 @@ def sh(*words, stdin=None):
     return done.stdout
 
 
+class Cores:
+    """Those that this run may use."""
+
+    def __init__(self):
+        self.names, self.before = {f"cpu{core}" for core in os.sched_getaffinity(0)}, (0, 0)
+        self.busy()
+
+    def busy(self):
+        """Their share in use since the last call."""
+        lines = Path("/proc/stat").read_text().splitlines()
+        rows = [list(map(int, words[1:8])) for words in map(str.split, lines) if words[0] in self.names]
+        (idle, total), self.before = self.before, (sum(row[3] + row[4] for row in rows), sum(map(sum, rows)))
+        return 1 - (self.before[0] - idle) / max(1, self.before[1] - total)
+
+    def await_room(self, within=5):
+        """For one more JVM to start."""
+        for _ in range(within * 4):
+            time.sleep(0.25)
+            if self.busy() < 0.6:
+                return
+
+
 class Network:
     """One namespace for each node, on a bridge. Clients sit on the bridge itself, and always reach every node."""
 

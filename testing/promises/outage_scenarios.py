@@ -15,7 +15,7 @@ def viewer(clients):
         yield 0.2
 
 
-def expect_service(trial, promise, when):
+def expect_service(trial, promise, when, gateways=None):
     """Each gateway takes a write for every shard, and then answers a get, a fresh search and a read of the log."""
     clients = trial.clients
 
@@ -29,7 +29,7 @@ def expect_service(trial, promise, when):
         )
         return [ack["status"]] + [trial.api.attempt("GET", path, node=node, timeout=12)["status"] for path in reads]
 
-    gateways = trial.cluster.gateways()
+    gateways = gateways or trial.cluster.gateways()
     with ThreadPoolExecutor(len(gateways)) as pool:
         found = dict(zip(gateways, pool.map(statuses, gateways)))
     failed = {node: own for node, own in found.items() if own not in ([200] * 4, [200, 404, 200, 200])}

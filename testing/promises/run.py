@@ -27,6 +27,7 @@ import corruptions
 import feed_scenarios
 import job_scenarios
 import log_scenarios
+import operator_scenarios
 import outage_scenarios
 import recorder
 import reproductions
@@ -66,6 +67,14 @@ SCENARIOS = {
         archive_scenarios.archives,
         archive_scenarios.lost_brokers,
         stop_scenarios.runbook_upgrade,
+        operator_scenarios.single_faults,
+        operator_scenarios.lost_zones,
+        operator_scenarios.stops,
+        operator_scenarios.roll_upgrade,
+        operator_scenarios.seats,
+        operator_scenarios.compressions,
+        operator_scenarios.reloads,
+        operator_scenarios.mirrors,
         corruptions.sample,
         *reproductions.ALL,
         *backlog_cases.ALL,
@@ -81,13 +90,20 @@ def report(events, title, folder=None):
     checker = judge(events)
     injected = Counter(fault["name"].split(":")[0] for fault in checker.events["fault"])
     recoveries = [event["took"] for event in checker.events["converged"] if event["what"].startswith("green")]
+    busy = [event["busy"] for event in checker.events["cpu"]] or [0]
     summary = {
         "checked": {name: count for name, count in checker.counts.items() if count},
         "faults": injected,
         "slowest answer": round(checker.slowest, 2),
         "slowest write to every shard": round(max((e["took"] for e in checker.events["everywhere"]), default=0), 2),
+        "the worst shard's p99 and the longest wait in switches": [round(wait, 2) for wait in checker.switch_waits],
         "longest wait for green": round(max(recoveries, default=0), 1),
         "longest wait after healing": round(max((wait["after_healing"] for wait in checker.waits), default=0), 1),
+        "the cores' load": {
+            "mean": round(sum(busy) / len(busy), 2),
+            "seconds": len(busy),
+            "over 90%": sum(share > 0.9 for share in busy),
+        },
         "nodes' seconds on cores": {
             key: round(sum(event[key] for event in checker.events["cores"])) for key in ("ran", "queued")
         },

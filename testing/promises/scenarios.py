@@ -462,7 +462,7 @@ def upgrade(trial):
                 )
 
             before, deadline = stamps(), now() + 40
-            cluster.start(*cluster.of())
+            cluster.start(*cluster.of(), at_once=True)
             while stamps() == before and now() < deadline:
                 trial.rest(0.01)
             trial.say(f"power loss: {'as a file of a ' + role + ' changes' if now() < deadline else 'while idle'}")

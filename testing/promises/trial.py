@@ -1,6 +1,7 @@
 """One run: a cluster, its clients, and the steps with which every scenario begins and ends."""
 
 import contextlib
+import os
 import random
 import time
 
@@ -8,6 +9,8 @@ from clients import KEYS
 from cluster import Cluster
 from recorder import Api, History, now
 from workload import Workload
+
+PACED = bool(os.environ.get("PROMISES_PACED"))  # Many JVMs that start at once starve each other on few cores.
 
 
 class GaveUp(Exception):
@@ -25,6 +28,8 @@ class Trial:
         self.clients = Workload(self.api, self.history)
         self.cluster.start(*self.cluster.of())
         self.await_green("after the first start")
+        self.cluster.paces = PACED
+        self.clients.watch_cores()
         return self.cluster
 
     def say(self, text):

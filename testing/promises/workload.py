@@ -9,15 +9,17 @@ import traceback
 from functools import partial
 
 from clients import KEYS, MAPPING, Clients, brief
+from machines import Cores
 from recorder import TRANSIENT, now
 from shop import CHANGING, SHOP_MAPPING, Shop
 
 ALIASED_KEYS = 12
+SLOWNESS = float(os.environ.get("PROMISES_SLOWNESS", 1))
 
 
 class Workload(Clients):
-    def start(self, laggard_sleep=25, slowness=1):
-        """`slowness` stretches the writers' short rests, for a smaller history."""
+    def start(self, laggard_sleep=25, slowness=SLOWNESS):
+        """`slowness` stretches the writers' short rests, for a smaller history or for fewer cores."""
         for index in (*KEYS, "g", "p"):
             self.api.insist("PUT", "/" + index, MAPPING)
         self.api.insist("PUT", "/b", {"mappings": {"properties": {"pad": {"type": "keyword"}}}})
@@ -70,7 +72,6 @@ class Workload(Clients):
             self._watcher(self.layout),
             self._committer(),
             self._stalls(),
-            self._cpu(),
         ]:
             self.readers.append(self._spawn(job, self.readers_stopping))
 
@@ -88,6 +89,9 @@ class Workload(Clients):
         thread = threading.Thread(target=run, daemon=True)
         thread.start()
         return thread
+
+    def watch_cores(self):
+        self.readers.append(self._spawn(self._cpu(), self.readers_stopping))
 
     def add_writers(self, jobs):
         self.writers += [self._spawn(job, self.stopping) for job in jobs]
@@ -161,7 +165,7 @@ class Workload(Clients):
 
     def write_everywhere(self, node, timed=True):
         """Sends one gateway a write for each shard, again and again for up to 10 s."""
-        op = self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
+        op = self.new_append(self.producer(node), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
         began = now()
         while (tried := self.try_append(op, node))["status"] in TRANSIENT and now() < began + 10:
             time.sleep(0.03)
@@ -461,10 +465,7 @@ class Workload(Clients):
 
     def _cpu(self):
         """How busy this run's cores are, which explains late answers and excuses none."""
-        cores, before = {f"cpu{core}" for core in os.sched_getaffinity(0)}, (0, 0)
+        cores = Cores()
         while True:
-            rows = [list(map(int, line.split()[1:8])) for line in open("/proc/stat") if line.split()[0] in cores]
-            idle, total = sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
-            self.history.add("cpu", busy=1 - (idle - before[0]) / (total - before[1]))
-            before = idle, total
             yield 1
+            self.history.add("cpu", busy=cores.busy())

@@ -4,7 +4,7 @@ The log that consumers read is the witness. It must hold each write once and agr
 OpenSearch's rules must then explain every answer, get and search, which shows that they are linearizable.
 """
 
-from judge import documents, feeds, operations, searches, timing
+from judge import documents, feeds, mirrors, operations, searches, timing
 from judge.witness import Witness
 
 CHECKS = (
@@ -24,8 +24,11 @@ CHECKS = (
     operations.check_departures,
     operations.check_health,
     operations.check_ends,
+    mirrors.check_promotions,
     timing.check_answer_times,
+    timing.check_switch_waits,
     timing.check_holds,
+    timing.check_keyed_refusals,
     timing.check_progress,
     timing.measure_waits,
 )

@@ -7,6 +7,7 @@ from recorder import NOT_SENT
 
 ANSWER_LIMIT = 2.2  # The promised 2 s, and 0.2 s for the recorder.
 HOLD, HOLD_SLACK = 8, 0.4  # An append has the same slack: it is held for 1.8 s.
+KEYED_HOLD = 1.8
 COUNTED_STALL = 1.5  # How much of a stall before it read a request a node may take off the hold.
 
 
@@ -17,6 +18,21 @@ def check_answer_times(run):
         run.counts["appends timed"] += 1
         if tried["t1"] - tried["t0"] > min(run.slowest, ANSWER_LIMIT):
             run.slowest = max(run.slowest, require_within(run, tried, ANSWER_LIMIT, "an answer within 2 s"))
+
+
+def check_switch_waits(run):
+    """While shards switch and nothing fails, each shard's p99 from first send to ack, with resends, is under 2 s."""
+    for span in run.events["switching"]:
+        waits = defaultdict(list)
+        for sent in run.sent:
+            if not sent.verb and sent.place and span["t0"] <= sent.invoked <= span["t1"]:
+                waits[sent.place[0]].append(sent.done - sent.invoked)
+        run.require(len(waits) == len(run.log), "a switch's p99", f"only the shards {sorted(waits)} took writes")
+        for shard, own in waits.items():
+            run.counts["writes timed across switches"] += len(own)
+            p99 = sorted(own)[len(own) * 99 // 100]
+            run.switch_waits = max(run.switch_waits[0], p99), max(run.switch_waits[1], *own)
+            run.require(p99 < 2, "a switch's p99", f"that of shard {shard} was {p99:.2f} s")
 
 
 def check_holds(run):
@@ -35,6 +51,16 @@ def check_holds(run):
             most = (hold if len(unknown) == len(tried["items"]) else max(hold, HOLD)) + HOLD_SLACK
             if tried["t1"] - tried["t0"] > most:
                 require_within(run, tried, most, "an answer when the hold ends")
+
+
+def check_keyed_refusals(run):
+    """A document write with a key is refused as soon as an append, unless it is durable and waits for a replica."""
+    for request in (request for request in run.events["write"] if request["key"]):
+        hold = request["timeout_ms"] / 1000 if request["timeout_ms"] else KEYED_HOLD
+        for tried in request["tries"]:
+            if all(item["status"] in (429, 503) and "durable" not in item for item in tried["items"]):
+                run.counts["refusals of keyed writes timed"] += 1
+                require_within(run, tried, hold + HOLD_SLACK, "an answer when the hold ends")
 
 
 def check_progress(run):

@@ -11,6 +11,7 @@ from math import inf
 
 from recorder import NOT_SENT, TRANSIENT
 
+KEY_LIFETIME = 300
 LOGGED_AS = {"index": "upsert", "create": "upsert", "update": "set", "delete": "delete"}
 
 
@@ -97,7 +98,7 @@ class Witness:
         self.shard_of = {}
         self.skipped = {}  # place -> the microseconds that a takeover just before it left out of the running time
         self.timelines = defaultdict(list)  # (index, id) -> [(place, state)]
-        self.rejected, self.slowest = set(), 0
+        self.rejected, self.slowest, self.switch_waits = set(), 0, (0, 0)
         starts = [event for event in self.events["node"] if event["state"] == "started"]
         self.upgraded_at = min((event["t"] for event in starts if not event["previous"]), default=inf)
         self.read_log()
@@ -199,6 +200,19 @@ class Witness:
                     self.assign(sent, (sent.answer["shard"], sent.answer["position"]))
                 self.sent.append(sent)
 
+    def is_ownerless(self, request, tried, item):
+        """Whether this is the 500, with nothing logged, for a key that 0.6.0 may have taken from a revoked token."""
+        refused = (
+            request["key"]
+            and (item["status"], item.get("error")) == (500, "outcome_unknown_exception")
+            and not tried["previous"]
+            and tried["t0"] < self.upgraded_at + KEY_LIFETIME
+            and any(earlier["previous"] and earlier["status"] != NOT_SENT for earlier in request["tries"])
+            and any(act["line"].startswith("revoked") and act["t0"] < tried["t1"] for act in self.events["act"])
+        )
+        self.counts["keys from before the upgrade that got a 500"] += bool(refused)
+        return refused
+
     def collect_writes(self):
         for request in self.events["write"]:
             for n, action in enumerate(request["actions"] if request["tries"] else []):
@@ -213,6 +227,7 @@ class Witness:
                     action["options"],
                     invoked=items[0][0]["t0"],
                 )
+                items = [(tried, item) for tried, item in items if not self.is_ownerless(request, tried, item)]
                 sent.may_be_logged = any(item["status"] not in refusals(request, tried) for tried, item in items)
                 for tried, item in items:
                     if is_outcome(item) and sent.answer is None:
