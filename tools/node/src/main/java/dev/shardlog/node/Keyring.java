@@ -3,6 +3,7 @@ package dev.shardlog.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.NodeConfig.BucketPlace;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -105,7 +108,7 @@ final class Keyring {
             if (named.equals(place) && !addsOrRemovesKeys(next)) {
                 return false;
             }
-            take(next, named);
+            take(next, named, named.with(next.bucket(), file));
             LOG.info("the node has taken the bucket {} at {}", named.name(), named.endpoints());
             reload();
             return true;
@@ -120,10 +123,27 @@ final class Keyring {
 
     private void load() throws IOException {
         Secrets next = readSecrets();
-        if (addsOrRemovesKeys(next)) {
+        if (!needsKeys() || namesOtherBucket()) {
+            take(next, place, bucket);
+        } else if (addsOrRemovesKeys(next)) {
             throw Failure.invalid("adding or removing the bucket's keys needs a restart");
+        } else {
+            take(next, place, place.with(next.bucket(), file));
         }
-        take(next, place);
+    }
+
+    private boolean needsKeys() {
+        return EnumSet.of(Role.INDEXER, Role.OBJECT_LOG, Role.OBJECT_STORE).contains(config.role());
+    }
+
+    /** The keys in the files are then that one's. */
+    private boolean namesOtherBucket() {
+        try {
+            BucketPlace named = NodeConfig.read(file).bucket();
+            return !named.name().equals(place.name()) || Collections.disjoint(named.endpoints(), place.endpoints());
+        } catch (Failure unreadable) {
+            return false;
+        }
     }
 
     private Secrets readSecrets() throws IOException {
@@ -131,11 +151,10 @@ final class Keyring {
     }
 
     private boolean addsOrRemovesKeys(Secrets next) {
-        return (next.bucket() == null) != (secrets.bucket() == null);
+        return (next.bucket() == null) != (bucket.keys() == null);
     }
 
-    private void take(Secrets next, BucketPlace named) throws IOException {
-        BucketConfig nextBucket = named.with(next.bucket(), file);
+    private void take(Secrets next, BucketPlace named, BucketConfig nextBucket) throws IOException {
         credentials.renew(config.credentials(next, file));
         place = named;
         secrets = next;
@@ -145,7 +164,12 @@ final class Keyring {
     /** A watch on the files would miss a link that is turned to other ones, which is how mounted secrets change. */
     private List<String> contents() {
         return Stream.concat(
-                        Stream.of(config.secrets(), place.ca()),
+                        needsKeys()
+                                ? Stream.of(
+                                        config.secrets(),
+                                        place.ca(),
+                                        file.getFileName().toString())
+                                : Stream.of(config.secrets()),
                         Stream.ofNullable(config.tls())
                                 .flatMap(tls -> Stream.of(tls.ca(), tls.certificate(), tls.key())))
                 .filter(Objects::nonNull)

@@ -10,8 +10,10 @@ import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.BucketFiles;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
@@ -198,6 +200,37 @@ class KeyringTest {
                         + Base64.getMimeEncoder().encodeToString(namesake) + "\n-----END CERTIFICATE-----\n");
         assertThat(tls.authoritiesDigest()).isNotEqualTo(trusted);
         assertThat(tls.ownAuthority()).contains(old);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void theKeysOfAnotherBucketTroubleNoNodeAndNeverGoToTheOldOne(boolean hasKeys) throws IOException {
+        Peer writer = new Peer("writer-1");
+        Peer indexer = new Peer("indexer-1");
+        BucketConfig old = indexer.keyring.bucket();
+        assertThat(indexer.keyring.takeOtherBucket()).isFalse();
+        BucketConfig.Keys keys = hasKeys ? new BucketConfig.Keys("b", "new") : null;
+
+        new BucketFiles(List.of(Blueprint.configFile(dir, "writer-1"), Blueprint.configFile(dir, "indexer-1")))
+                .name(new OutsideBucket(old.endpoints(), old.region(), "next", null, null, keys));
+        for (Peer peer : List.of(writer, indexer)) {
+            peer.keyring.reload();
+            assertThat(peer.keyring.problems()).isEmpty();
+        }
+        assertThat(indexer.keyring.bucket().keys()).isEqualTo(old.keys());
+
+        assertThat(indexer.keyring.takeOtherBucket()).isTrue();
+        assertThat(indexer.keyring.bucket().name()).isEqualTo("next");
+        assertThat(indexer.keyring.bucket().keys()).isEqualTo(keys);
+        assertThat(indexer.keyring.problems()).isEmpty();
+        assertThat(indexer.keyring.takeOtherBucket()).isFalse();
+    }
+
+    @Test
+    void aServiceTakesNewKeysOfItsOwnBucket() throws IOException {
+        Peer service = new Peer("object-log-1");
+        service.change(NEW, Files.readString(dir.resolve("ca.pem")));
+        assertThat(service.keyring.bucket().keys()).isEqualTo(new BucketConfig.Keys("a", "new"));
     }
 
     @Test

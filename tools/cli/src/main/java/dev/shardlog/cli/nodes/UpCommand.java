@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -109,8 +110,9 @@ public final class UpCommand extends CliCommand {
                 : LocalCluster.create(folder.dir, wanted, outside, Lifetime.UNTIL_DOWN);
         ClusterFile manifest = cluster.manifest();
         Map<String, String> stored = manifest.options().byKey();
+        Map<String, String> asked = wanted.byKey();
         given.forEach((key, value) -> {
-            if (!value.equals(stored.get(key))) {
+            if (!value.equals(stored.get(key)) && !Objects.equals(asked.get(key), stored.get(key))) {
                 warn("the cluster in " + folder.dir + " keeps the '" + key + "' it was created with, "
                         + stored.get(key));
             }
