@@ -16,6 +16,10 @@ public final class OrderKeeper {
     private final Metadata metadata;
     private boolean isLearned;
     private boolean isBusy;
+    private boolean isRestarting;
+
+    /** The last start that it has asked about while it had no shard. */
+    private long askedMicros;
 
     public OrderKeeper(Loop loop, Metadata metadata) {
         this.loop = loop;
@@ -24,9 +28,9 @@ public final class OrderKeeper {
 
     /** Whether a shard may open. If not, it sets about learning the time. */
     boolean learn() {
-        if (!isLearned && !isBusy) {
+        if (!isLearned && !isRestarting) {
             isLearned = !OrderCeiling.isKeptIn(metadata.state()) || hasHeard();
-            if (!isLearned) {
+            if (!isLearned && !isBusy) {
                 run(metadata.shareOrder().thenCompose(asked -> hasHeard() ? Done.now() : restart()));
             }
         }
@@ -39,6 +43,7 @@ public final class OrderKeeper {
 
     /** Another writer may have started it meanwhile, so that one must hear of this before anything is logged here. */
     private CompletableFuture<Done> restart() {
+        isRestarting = true;
         ClusterState state = metadata.state();
         OrderCeiling next = OrderCeiling.of(state).restartedAt(metadata.nowMicros());
         return metadata.commit(next.replacing(state)).thenCompose(committed -> {
@@ -50,8 +55,15 @@ public final class OrderKeeper {
     /** Call once a tick. */
     public void watch() {
         ClusterState state = metadata.state();
-        if (isLearned && !isBusy && OrderCeiling.isKeptIn(state)) {
-            OrderCeiling ceiling = OrderCeiling.of(state);
+        if (isBusy || !OrderCeiling.isKeptIn(state)) {
+            return;
+        }
+        OrderCeiling ceiling = OrderCeiling.of(state);
+        if (!isLearned && askedMicros != ceiling.startMicros() && !hasHeard()) {
+            // Its first takeover then need not ask.
+            askedMicros = ceiling.startMicros();
+            loop.detach(metadata.shareOrder());
+        } else if (isLearned) {
             long orderMicros = metadata.orderMicros(ceiling.startMicros());
             if (ceiling.isNear(orderMicros)) {
                 run(metadata.commit(
@@ -62,6 +74,9 @@ public final class OrderKeeper {
 
     private void run(CompletableFuture<?> step) {
         isBusy = true;
-        loop.after(step, () -> isBusy = false);
+        loop.after(step, () -> {
+            isBusy = false;
+            isRestarting = false;
+        });
     }
 }
