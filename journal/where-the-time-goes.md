@@ -5,7 +5,7 @@ Where does the time go in each phase, and why are the last machines last? One ma
 
 **Second question.** At that load, what do a writer that dies in mid-switch, an indexer that loses its disk, and a lost zone cost?
 
-**Third question.** With that run's fixes, one writer on each machine and three copies on larger indexers, what load does the full size hold, and where do its cores go? One machine has no fan-out to 16 partitions, and no 40 writers.
+**Third question.** With that run's fixes, one writer on each machine and three copies on larger indexers, what load does the full size hold, and where do its cores go? One machine has no fan-out to 16 partitions, and no 40 writers. Then, with machines of their own for uploaders, does the scenario hold as written, and what do the three faults cost at a load that holds?
 
 **Answer to the first two: no, and it is worse than that run, on worse hosts.** It took the writes, failed 43% of the queries, and missed every check, while a third of the cores were idle. The machines mostly waited for their slowest peers.
 The faults then ended in [an outage of the metadata](bugs/hang-1450.md) that did not heal. No write was lost, doubled or reordered among the 171 million that could be checked.
