@@ -50,7 +50,7 @@ The second and third rows missed the test's median of 125 ms, since an object of
 
 An uploader with under 256 KiB waits 60 ms, which is 33 PUT/s where it made 59. **That is too little: at 10,000 writes a second, objects still cost more than brokers.** One uploader for all zones would mend that, but writers would have to agree on the cluster's load. It was not built.
 
-Standbys would be wasted on a cluster whose writers outrun one service. So a writer that is pushed back for 2 s, by a service that goes on confirming, deals to all of them for an hour. An uploader still packs its own objects.
+Standbys would be wasted on a cluster whose writers outrun one service. So a writer that is pushed back for 2 s, by a service that goes on confirming, deals to all of them for an hour. So does one whose service is [late and starved](where-the-time-goes.md#one-uploader-carries-a-zone). An uploader still packs its own objects.
 
 ## 4. Reading the bucket
 

@@ -1,72 +1,165 @@
 # Where the time goes at full size
 
-**Question.** Searching and applying have been rebuilt since [the last run at full size](full-size.md), which had 468 cores of indexers and no witnesses. Does `storefront-peak.json` now hold on at most 400?
-Where does the time go in each phase, and why are the last machines last? One machine cannot say what 40 writers cost the metadata, what a search of 13 partitions waits for, or what crosses zones.
+One machine cannot say what 40 writers cost the metadata, what a search of 16 partitions waits for, or what crosses zones. So three runs of `storefront-peak.json` asked, in turn:
 
-**Second question.** At that load, what do a writer that dies in mid-switch, an indexer that loses its disk, and a lost zone cost?
+1. Does it hold on at most 400 cores of indexers, where [earlier runs](full-size.md) had 468?
+2. With that run's fixes, what load does it hold, and where do its cores go?
+3. Does it then hold as written? At a load that holds, what do a writer that dies in mid-switch, an indexer that loses its disk, and a lost zone cost?
 
-**Third question.** With that run's fixes, one writer on each machine and three copies on larger indexers, what load does the full size hold, and where do its cores go? One machine has no fan-out to 16 partitions, and no 40 writers. Then, with machines of their own for uploaders, does the scenario hold as written, and what do the three faults cost at a load that holds?
+**It does not hold.** It takes the 400,000 writes a second, and answers 22,400 of the 25,000 queries. It misses every limit on waits at every load that was tried.
+It refused no query at 8,000 a second on either backend, until a zone was lost. At 12,500 it refused next to none on brokers, and 2% on objects.
 
-**Answer to the first two: no, and it is worse than that run, on worse hosts.** It took the writes, failed 43% of the queries, and missed every check, while a third of the cores were idle. The machines mostly waited for their slowest peers.
-The faults then ended in [an outage of the metadata](bugs/hang-1450.md) that did not heal. No write was lost, doubled or reordered among the 171 million that could be checked.
+Runs 2 and 3 kept every promise, for 111 and 199 million writes, and their indexes equalled the replay of the log. Run 3 kept them through the faults.
 
 ## Method
 
-One run of `1d63a3a5`, on 152 virtual machines (AMD EPYC, 752 cores), with TLS, fixed heaps and the default layout of 13 partitions by 6. Tunnels joined them, with a round trip of at least 2 ms, and used the machines' own cores.
-**The hosts stole 100 cores on average, and 30 to 51% of eleven machines.** The earlier runs lost 27 to 61. Processors differ by up to two times between such machines.
+Each run was made once, on new virtual machines (AMD EPYC), with TLS and fixed heaps, and without [trained profiles](trained-profiles.md). Tunnels joined the machines, and used their cores. An idle tunnel's round trip was 2 to 3 ms, and **a loaded one's 6 to 18.**
+Processors differ by up to two times between such machines, and in run 3 some lacked AVX-512. The hosts stole far less in run 3, so the runs do not show what any one change gained.
 
-| Machines | Cores of each | Each ran |
-|---|---|---|
-| 78 | 5 | An indexer. The scenario names 120, and a machine holds one copy |
-| 20 | 7 | Two writers, which were the gateways |
-| 12 | 4 | A broker, and nine an object-log service |
-| 5 | 3 | A metadata member, and two a coordinator |
-| 21 | 3 | A store with S3's latency and no imposed errors. The scenario's nine would not have had the disk |
-| 16 | 6 | A generator |
+| Machines, by cores of each | [Run 1](#run-1), `1d63a3a5` | Run 2, `600e65ad` | Run 3, `52fbfcb2` |
+|---|---|---|---|
+| Indexers. The scenario names 120 | 78 by 5, as 13 partitions of 6 copies | 48 by 8, as 16 of 3 | The same |
+| 40 writers, which were the gateways | 20 by 7 | 40 by 4 | The same |
+| 12 brokers and 9 object-log services | 12 by 4, shared | The same | 12 by 4, and 9 by 5 |
+| 5 metadata members, with the coordinators | 5 by 3 | 5 by 4 | The same |
+| Stores with S3's latency and no imposed errors. The scenario's nine would lack the disk | 21 by 3 | The same | The same |
+| Generators | 16 by 6 | The same | The same |
+| Cores; those that the hosts stole | 752; 100 | 771; 115 | 816; 49 |
+| Core-hours | 238 | 143 | 204 |
 
-The load was as written for 250 s, and the table covers that and the 250 s before it. [The experiments](#after-250-s) followed, with the load going on until 430 s.
+The layout of 16 partitions was set by hand.
 
 ```sh
 tools/bench/machines/sample.py machine >machine.jsonl    # on each machine
 tools/bench/machines/sample.py cluster >cluster.jsonl    # on one
-tools/bench/machines/table.py DIR 250                    # with the merged report, and a folder for each machine
+tools/bench/machines/table.py DIR 300                    # with the merged report, and a folder for each machine
 ```
+
+Bytes between roles come from the kernel's counters for each socket (`ss -ti`), every 10 s.
 
 ## The table
 
-Times are from the phase's start. A request's figures are those of the median second, and a failed query is infinitely slow. The last column is the share of the cores of the phase's main machines, in %:
+This is run 3, as written. Times are from the phase's start. A request's figures are those of the median second, and a failed query is infinitely slow. The last column is the share of the cores of the phase's main machines, in %:
 **n**odes' threads computing, the **k**ernel's threads and the tunnels sending, waiting for a **d**isk, **s**tolen by the host, and **i**dle. It covers the whole phase, since tails were short or the load went on.
 
 | Phase | The limit, and how it was counted | Half | 90% | Last | Why the last were last | n / k / d / s / i |
 |---|---|---|---|---|---|---|
-| Start: 167 nodes are ready | About 2 s: a JVM's start and one election, estimated | 25 s | 25 s | 31 s | All warm up on purpose, and compilers took 114 of the indexers' 260 busy cores. The last had lost 11% to their hosts, against 6% | Indexers 67 / 3 / 0 / 7 / 24 |
-| Load: 13 partitions have 20 million products | 31 s: the 11,900 core-seconds that inverting, merging and applying took, over 390 cores | 189 s | 189 s | 189 s | They waited. Pacing held the whole to about 140,000 a second. Fifteen generators had ended by 144 s, and the last was paced for 45 s more, seemingly for one copy that was far behind | Indexers 29 / 11 / 0 / 11 / 51 |
-| Steady: a write on brokers | 5 ms: two round trips and a sync | p50 **73 ms** | | p99 **3,300 ms** | Slower machines, whose shards then [moved to and fro](#writes-wait-for-starved-writers) | Writers 29 / 24 / 0 / 17 / 34. Brokers 22 / 24 / 9 / 11 / 36 |
-| Steady: a query | 5 to 9 ms: two to four round trips, and 0.3 ms of [memory](search-cost.md#the-roofline-and-what-is-next) | p50 **860 ms** | | **48% failed.** A get's p99 was 1,700 ms | [Refused beside idle cores](#searches-are-refused-beside-idle-cores) | Indexers 39 / 13 / 0 / 14 / 36 |
-| Switch there: 256 shards are sealed | 0.1 s: a commit and a PUT | 2.1 s | 2.4 s | 3.1 s. All had settled after **32 s** | The last seals were on machines that had lost 29%, against 9%. Then writers called the store slow, and shards fell back and returned | Writers 40 / 22 / 0 / 13 / 27 |
-| On objects: a write | 85 ms, and 255 at p99: a PUT and two round trips | p50 **430 ms** | | p99 **2,300 ms** | An upload took 390 ms, of which 215 in flight, though a store answered in 85. Two stores were [full](#what-else-only-this-size-showed) | Object logs 24 / 19 / 3 / 11 / 45. Stores 17 / 26 / 1 / 10 / 47 |
-| On objects: a query | As above | p50 **250 ms** | | **41% failed.** A get's p99 was 1,350 ms | As above | Indexers 43 / 12 / 0 / 13 / 33 |
-| Switch back: 256 shards are sealed | 0.25 s: the slowest PUT in flight | 0 s, since over half had fallen back already | 1.2 s | 4.3 s. All had settled after **22 s** | Their machines had lost 18%, against 13%. Why settling took so long was not traced | Writers 29 / 24 / 0 / 17 / 33 |
-| Catching up after it: 78 indexers are within 1 s of the log | At once: applying took 28 of 390 cores | 5 s | 22 s | **Over 30 s,** when the last were stopped | Slower machines: the last eight had lost 23%, against 10% | Indexers 36 / 14 / 0 / 12 / 39 |
+| Start: 137 nodes are ready | About 2 s: a JVM's start and one election, estimated | 19 s | 21 s | 34 s | All warm up on purpose. The last had lost 9% to their hosts, against 3% | Indexers 63 / 2 / 0 / 4 / 31 |
+| Load: 16 partitions have 20 million products | About 20 s: the indexers' work, spread over all their cores | 49 s | 49 s | 49 s | No tail. Half the cores idled under pacing | Indexers 41 / 6 / 0 / 3 / 50 |
+| Steady: a write on brokers | 5 ms: two idle round trips and a sync. About 20 with loaded ones | p50 **42 ms** | | p99 **1,300 ms** | [Two starved writers](#a-starved-writer-sets-the-writes-p99) | Writers 30 / 33 / 1 / 7 / 32. Brokers 20 / 22 / 10 / 8 / 41 |
+| Steady: a query | 5 to 9 ms: two to four round trips, and 0.3 ms of [memory](search-cost.md#the-roofline-and-what-is-next) | p50 **128 ms** | | **11% failed** | [The weakest partition](#the-weakest-partition-sets-the-rate-of-searches) | Indexers 57 / 10 / 0 / 5 / 29 |
+| Switch there: 256 shards are sealed | 0.1 s: a commit and a PUT | 2.8 s | 2.8 s | 3.2 s | Writes stayed on brokers for 2 s, longer than the [lead-in](lead-in.md), which was not traced. The last were on machines that had lost 17%, against 4% | Writers 38 / 30 / 0 / 7 / 26 |
+| On objects: a write | 85 ms, and 255 at p99: a PUT and two round trips | p50 **257 ms** | | p99 **546 ms** | Not traced. In run 2 an object gathered for 45 ms, and flew for 150 or more | Object logs 24 / 23 / 0 / 5 / 49. Stores 20 / 32 / 2 / 6 / 41 |
+| On objects: a query | As above | p50 **104 ms** | | **11% failed** | As above | Indexers 58 / 10 / 0 / 5 / 28 |
+| Switch back: 256 shards are sealed | 0.25 s: the slowest PUT in flight | 0.5 s | 0.6 s | 0.8 s | Their machines had lost 6%, against 2% | Writers 28 / 33 / 0 / 5 / 35 |
+| Catching up after it: 48 indexers are within 1 s of the log | At once | 0.1 s | 0.1 s | 1.1 s | No tail | Indexers 58 / 11 / 0 / 5 / 28 |
 
-| Check, over 300 s | Limit | Result |
-|---|---|---|
-| Worst shard's p99 across the switch there; back | 300 ms | **3,899; 9,197** |
-| Acknowledgement p99 on brokers; on objects; the longest | 25; 300; 1,000 ms | **3,901; 3,609; 12,952** |
-| Until a price shows, p99; until text shows, worst second | 100; 1,500 ms | **21,004; 9,609** |
-| Failed queries; paced entries; attempts a write | 0; 0; 1.01 | **43%; 31,613; 1.07** |
+| Check, over 300 s | Limit | Run 1 | Run 3 |
+|---|---|---|---|
+| Worst shard's p99 across the switch there; back | 300 ms | 3,899; 9,197 | **1,557; 917** |
+| Acknowledgement p99 on brokers; on objects; the longest | 25; 300; 1,000 ms | 3,901; 3,609; 12,952 | **1,364; 792; 10,568** |
+| Until a price shows, p99; until text shows, worst second | 100; 1,500 ms | 21,004; 9,609 | **2,008; 7,537** |
+| Failed queries; paced entries | 0; 0 | 43%; 31,613 | **10.4%; 2,195** |
+| Attempts a write | 1.01 | 1.07 | 1.005 |
 
-The generators ran 110 ms late at p99 over the whole run, against the 50 allowed, and 14 to 22 ms in the median second.
+Shards changed their backend 180 times with no order. The generators kept time.
 
 | Cores, while steady on brokers | Used | Of which | Limit |
 |---|---|---|---|
-| Indexers | 152 | Searching 45 for a fifth of the searches, applying 28, loops 27, inverting 15, merging 11, compilers 8 | 81: 59 for all searches at 0.3 ms, 7 for applying at 3 µs, and inverting as it is |
-| Writers | 41 | Loops 18, gateways 15, compilers 4.5 | Not counted |
-| Brokers and object logs; stores; the metadata | 11; 9; 3 | | Not counted |
-| Generators | 39 | | |
-| Tunnels and kernel threads; stolen | 132; 110 | | |
+| Indexers | 222 | Searching 150 for 82% of the searches, loops 26, applying 14, inverting 10, merging 9, compilers 6 | 86: 72 for all searches at 0.3 ms, 4 for applying at 3 µs, and inverting as it is |
+| Writers | 48 | Gateways 23, loops 16, compilers 5 | Not counted |
+| Brokers; object logs; stores; the metadata | 10; 3; 13; 3 | | Not counted |
+| Generators | 40 | | |
+| Tunnels and kernel threads; stolen; idle | 153; 49; 282 | | |
+
+## The load that it holds
+
+All at 400,000 writes a second, for 14 to 53 s a row. Times are in ms, over the whole period.
+
+| Run | Queries a second | Backend | Failed | Query p99 | Acknowledgement p50; p99 | A price shows, p99 |
+|---|---|---|---|---|---|---|
+| 2 | 6,250 | Brokers, still cold | 0 | 509 | 42; 483 | 658 |
+| 3 | 8,000 | Brokers | 0 | 105 | 27; 92 | 91 |
+| 3 | 8,000 | Objects, with an indexer away | 0 | 141 | 211; 482 | 419 |
+| 2 | 12,500 | Brokers | 0 | 231 | 44; 261 | 228 |
+| 2 | 12,500 | Objects | 2.2% | Infinite | 317; 1,949 | 1,083 |
+| 2 | 12,500 | Brokers again | 0.001% | 224 | 40; 281 | 455 |
+| 2 | 18,750 | Brokers | 14% | Infinite | 53; 555 | 1,217 |
+| 2 | 25,000 | Brokers | 27% | Infinite | 41; 429 | 1,632 |
+
+At 12,500 the worst shard's p99 was 2,141 ms across the switch there, and 1,021 back.
+
+## The faults
+
+They followed run 3's 300 s, at 8,000 queries a second.
+
+| Fault | Writes | Queries | Recovery |
+|---|---|---|---|
+| A writer is killed 0.3 s after the order to switch to objects | The longest took 0.8 s | None failed | The switch took 2.3 s |
+| It starts again | **3.0 s** | None failed | It got six shards at once while it was cold, and lost them a second later |
+| An indexer loses its disk | 1.0 s | None failed | **It served again after 115 s,** when the load had ended, against an aim of 38 |
+| A zone with two metadata members, one the leader, is cut off for 20 s. The switch back had just been ordered, and may have ended | **3.9 s** | **13,000 failed in 7 s** | Both were then near their usual |
+| It returns | **3.0 s,** with 140 unordered moves and 3,800 paced entries | **9,100 failed in 5 s** | Usual after 9 s |
+
+The stores stand for S3, so none was cut off.
+
+**A copy that is alone in its zone recovers slowly.** Only peers in the same zone lend their files. This one took 31 s to fetch a snapshot, which was by then 190 s old.
+Its one applying thread, 90% busy, then gained under 2 s each second. A peer in another zone would have sent 1.8 GB in place of that replay. That is not built.
 
 ## What stands in the way
+
+### The weakest partition sets the rate of searches
+
+A search costs each partition's workers 0.75 ms, so all of them would take 180 cores, and the indexers about 310 of their 384 with the tunnels and what is stolen. That leaves too little for uneven machines.
+A search needs every partition, so gateways refuse as soon as one is full, and 109 cores idled.
+
+- In run 2 one partition had two copies on hosts that stole half, and it was the limit in most seconds. Nothing moves a copy off a starved host.
+- In run 3 twelve partitions were the limit in turn, and three of them for 63% of the time.
+- A starved writer's shards could not be read for seconds in run 2. Sound copies then passed 3 s of lag and stood idle, while the one that had read a little more took every search.
+- **Even a full copy left 1.4 of its 8 cores idle.** Its workers waited a fifth of their time for the loop to hand them the next search, so there are now five for four cores. That was only part of the cause: in run 3 a full copy left 1.1 idle, and searched on 4.3 cores in place of about 4.1.
+  Workers still wait for a core beside idle ones. Workers that take their next search without sleeping were not tried.
+
+**Answers are the largest traffic:** indexers sent gateways 1.7 GB/s, or 140 KB a search. Each of 16 partitions sends five sources for a page of 20, [to spare a round](one-round.md). The log is 0.25 GB/s.
+
+### A starved writer sets the writes' p99
+
+The 38 writers that lost up to 22% of their cores had a p50 of 18 to 49 ms, and a p99 of 37 to 106 in the median second. The two that lost 44% had a p50 of 205 and 819 ms, and they held up to a twentieth of the shards.
+Shards leave a writer that is silent, and not one that is merely slow. Takeovers fell from run 1's 362 to 52 in the same 69 s.
+
+Even the best writer is over the limit of 25 ms, since a write makes two round trips through loaded tunnels. These machines cannot show whether a real network would meet it.
+
+### One uploader carries a zone
+
+In run 2 each zone's uploader shared four cores with a broker, and they were 80 to 95% full. Its writers then called a sound store slow, all in one second, and shards moved 506 times while two standbys in each zone idled.
+Standbys were called in only after 2 s of refusals, which is later than that verdict.
+
+They are now also called in after a quarter of a second in which appends take over 550 ms and the service's probes over 25. A probe touches no store, so a slow store calls in nobody.
+In run 3 all nine services uploaded after the third switch, at 408 PUT/s against 362; which rule called them in is not known. **It did not prevent one zone's fallback** 29 s after the first, whose uploader had two idle cores; that was not traced. See [hang-1612](bugs/hang-1612.md).
+
+### The metadata's leader
+
+Its loop was 41 to 43% busy, against an aim of 30. The other members' loops had 19 to 27%, the threads for notes up to 21%, and those for witnessing up to 18%. The lost zone's election passed with no outage.
+
+### The bill
+
+Run 3 wrote 210 MB/s. These are the nodes' own counts across zones, in MB/s, at list prices. Traffic with the bucket is free.
+
+| | On brokers | On objects |
+|---|---|---|
+| Writers and brokers | 1,232 | 265 |
+| Of that, forwarded to the checker's reads, by the sockets' counts | 165 | 74 |
+| Searches' answers and gets | 523 | 472 |
+| The stores' own copies, which S3 would not charge for | 912 | 1,053 |
+| Crossings of a byte, and dollars a month: in all | 12.8; 131,000 | 8.6; 93,000 |
+| Without the stores' copies | 8.4; 87,000 | 3.6; 42,000 |
+| Without the searches too | 6.0; 62,000 | **1.3; 19,000** |
+
+The aim on objects is 0.5 and $8,000. Requests are $5,800 of each sum there. Over a quarter of the answers' bytes crossed a zone in this overload, and under a tenth at 8,000 queries a second.
+
+## Run 1
+
+It failed 43% of the queries while a third of the cores idled. Its faults ended in [an outage of the metadata](bugs/hang-1450.md) that did not heal. No write was lost, doubled or reordered among the 171 million that could be checked.
+The load took 189 s, since pacing waited for [one copy that was far behind](bugs/hang-1611.md).
 
 ### Searches are refused beside idle cores
 
@@ -87,17 +180,17 @@ Serving them all would not fit either. Workers spent 1.1 to 1.2 ms in each parti
 
 Writers sent 2.7 GB/s for about 0.2 of log, and a tunnel's one thread was up to 81% busy. On a starved machine it stalls for over 400 ms, and the metadata leader moves the shards away.
 Without them the writer looks well, so it gets them back after a probation of 3 to 24 s. In 69 s that made 362 takeovers, and four shards took no writes on average, which is the 1.7% that sets the p99.
-**This is not fixed.** A writer should send less, and get its shards back one at a time. One writer on each machine would halve a tunnel's load.
+Shards now [return in steps](bugs/hang-1610.md).
 
 ### What else only this size showed
 
-- **A metadata member's thread was 30 to 52% busy,** against an aim of 30. Its profile is mostly sockets and messages, and deciding commands takes a twentieth. Witnesses' notes have since got a thread of their own, which has not run at this size.
+- **A metadata member's thread was 30 to 52% busy,** against an aim of 30. Its profile is mostly sockets and messages, and deciding commands takes a twentieth. Witnesses' notes have since got a thread of their own.
 - **Two stores held three times the others' bytes, and filled up.** The description listed them zone by zone, so the first two of a zone were guests for the zone before. `init` now lets the zones take turns.
 - Shards changed their backend 1,448 times with no order. Nearly every verdict was that the store is slow.
 - Indexers sent each other 1.1 GB/s of segments and 0.4 of log, and a copy changed its leader five times a second in all.
 - Nine bytes crossed zones for each byte written, the stores' own copies included. At list prices the run's rates come to $92,000 a month, 96% of it transfer.
 
-## After 250 s
+### After 250 s
 
 | At | Event | What followed |
 |---|---|---|
@@ -107,15 +200,16 @@ Without them the writer looks well, so it gets them back after a probation of 3 
 | 350 s | The stopped nodes started again | At 370 s the metadata lost its leader, and most queries failed from then on |
 | 390 s | A zone was cut off for 15 s | The median write waited 51 s. Five minutes and 60 terms later the metadata still did not answer, though the load had ended |
 
-So these faults' own costs are not known at this size. The final comparison of the index with the log could not be made, and 1.9 million writes were never acknowledged.
+The final comparison of the index with the log could not be made, and 1.9 million writes were never acknowledged.
 
-## The rehearsal
+### The rehearsal
 
 One partition's share ran first, on 20 machines, with three indexers of 8 cores. It kept every promise through the same faults. At the full 15,000 searches a second it failed 2.8% of the queries, with a median of 30 to 90 ms.
 A search cost its workers 0.82 ms, all 20 sources included. The machines were 80% busy, so the full run had six copies of 5 cores and not three of 8.
 
 ## Mistakes of method
 
-- The stores' disks were sized from the rehearsal's mean, which hid the guests. So the phase on objects ran on a store that was partly full.
-- The faults shared a run with the measurement, and the generators write their results only at the end. Those were nearly lost with the cluster, so `bench` now also says how queries are doing while it runs.
-- The hosts' stealing was first looked at after the load had begun. Look during the start, and replace the worst machines then.
+- Run 1's stores had their disks sized from the rehearsal's mean, which hid the guests. So its phase on objects ran on a store that was partly full.
+- Generators write their results only at the end, and run 1's were nearly lost with the cluster. So `bench` now also says how queries are doing while it runs.
+- **It was a wrong guess that starved machines could be found at the start and replaced.** In run 1, three of the five that were worst under load had lost 5% or less of their busy time during the start. None was replaced.
+- Run 2 put the uploaders on the brokers' machines, as run 1 had, though each takes about three cores with its tunnel.
