@@ -14,7 +14,7 @@ final class LevelForms {
     private final Class<?> type;
     private final int newestLevel;
 
-    /** Null unless the type is {@link Compact}. CBOR has one form for all levels, which omits unused components. */
+    /** Null unless the type is {@link Compact}. CBOR needs no codec for each level, since it goes by names. */
     private final @Nullable CompactCodec newest;
 
     private final NavigableMap<Integer, CompactCodec> byFirstLevel = new TreeMap<>();
@@ -32,6 +32,10 @@ final class LevelForms {
         this.newest = byFirstLevel.get(newestLevel);
     }
 
+    boolean isNewestAt(int level) {
+        return level >= newestLevel;
+    }
+
     boolean isCompact() {
         return newest != null;
     }
@@ -39,7 +43,7 @@ final class LevelForms {
     /** Null for CBOR. Throws a retryable {@link Failure} if the value uses what the level lacks. */
     @Nullable
     CompactCodec codecFor(Object value, int level) {
-        if (level >= newestLevel) {
+        if (isNewestAt(level)) {
             return newest;
         }
         int needed = Gates.levelOf(value);

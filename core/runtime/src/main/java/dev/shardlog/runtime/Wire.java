@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -23,14 +25,10 @@ import tools.jackson.databind.SerializationFeature;
  * data travels in {@code byte[]} fields that have layouts of their own. The most frequent messages are {@link Compact} instead.
  */
 public final class Wire {
-    private static final ObjectMapper CBOR = Codecs.cbor()
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
-            .annotationIntrospector(new WireRules())
-            .addModule(Attachments.module())
-            .build();
+    private static final ObjectMapper CBOR = mapperFor(Integer.MAX_VALUE);
+
+    /** By level. These only write, and leave out the hints of later levels. */
+    private static final Map<Integer, ObjectMapper> EARLIER = new ConcurrentHashMap<>();
 
     private static final ClassValue<Type> ANSWER_TYPES = new ClassValue<>() {
         @Override
@@ -54,6 +52,21 @@ public final class Wire {
 
     private Wire() {}
 
+    private static ObjectMapper mapperFor(int level) {
+        return Codecs.cbor()
+                .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                .annotationIntrospector(new WireRules(level))
+                .addModule(Attachments.module())
+                .build();
+    }
+
+    private static ObjectMapper writerOf(Object value, int level) {
+        return FORMS.get(value.getClass()).isNewestAt(level) ? CBOR : EARLIER.computeIfAbsent(level, Wire::mapperFor);
+    }
+
     /** Encodes a value with all that it uses, whatever level that takes. */
     public static byte[] encode(Object value) {
         return encode(value, Integer.MAX_VALUE);
@@ -63,7 +76,7 @@ public final class Wire {
     public static byte[] encode(Object value, int level) {
         CompactCodec compact = FORMS.get(value.getClass()).codecFor(value, level);
         if (compact == null) {
-            return CBOR.writeValueAsBytes(value);
+            return writerOf(value, level).writeValueAsBytes(value);
         }
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         compact.encode(value, out, null);
@@ -78,7 +91,8 @@ public final class Wire {
             compact.encode(value, out, attached);
             return attached;
         }
-        CBOR.writer()
+        writerOf(value, level)
+                .writer()
                 .withAttribute(Attachments.KEY, new Attachments.Outgoing(attached))
                 .writeValue(out, value);
         return attached;

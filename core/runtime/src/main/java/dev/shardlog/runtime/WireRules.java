@@ -23,6 +23,23 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
  * level's.
  */
 public final class WireRules extends JacksonAnnotationIntrospector {
+    private final int level;
+
+    public WireRules() {
+        this(Integer.MAX_VALUE);
+    }
+
+    /** For writing at a level, without the components of later ones. */
+    WireRules(int level) {
+        this.level = level;
+    }
+
+    @Override
+    public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+        return markedComponent(member).filter(each -> Gates.since(each) > level).isPresent()
+                || super.hasIgnoreMarker(config, member);
+    }
+
     @Override
     public @Nullable String findTypeName(MapperConfig<?> config, AnnotatedClass type) {
         return type.getRawType().isRecord() ? Wire.nameOf(type.getRawType()) : null;
@@ -43,15 +60,18 @@ public final class WireRules extends JacksonAnnotationIntrospector {
 
     @Override
     public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
-        if (annotated instanceof AnnotatedMember member
-                && member.getDeclaringClass().isRecord()) {
-            for (RecordComponent component : member.getDeclaringClass().getRecordComponents()) {
-                if (component.getName().equals(member.getName()) && Gates.since(component) > 0) {
-                    return JsonInclude.Value.empty().withValueInclusion(whileUsed(component));
-                }
-            }
-        }
-        return super.findPropertyInclusion(config, annotated);
+        return markedComponent(annotated)
+                .map(component -> JsonInclude.Value.empty().withValueInclusion(whileUsed(component)))
+                .orElseGet(() -> super.findPropertyInclusion(config, annotated));
+    }
+
+    private static Optional<RecordComponent> markedComponent(Annotated annotated) {
+        return annotated instanceof AnnotatedMember member
+                        && member.getDeclaringClass().isRecord()
+                ? Arrays.stream(member.getDeclaringClass().getRecordComponents())
+                        .filter(each -> each.getName().equals(member.getName()) && Gates.since(each) > 0)
+                        .findAny()
+                : Optional.empty();
     }
 
     private static JsonInclude.Include whileUsed(RecordComponent component) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -113,6 +114,18 @@ class LevelsTest {
         New.Search hinted = new New.Search(false, List.of(TERM), List.of(), null, 7, "", 99);
         assertThat(Wire.decode(Wire.encode(hinted, 4), Old.Search.class)).isEqualTo(OLD);
         assertThat(Wire.decode(Wire.encode(hinted, 5), New.Search.class)).isEqualTo(hinted);
+    }
+
+    @Test
+    void aHintIsLeftOutOfAStoredRecordToo() {
+        New.Stored hinted =
+                new New.Stored(Map.of("k", new New.Search(false, List.of(TERM), List.of(), null, 7, "", 99)));
+        ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        assertThat(Wire.encode(hinted, 4, sent)).isEmpty();
+        assertThat(Wire.encode(hinted, 4))
+                .isEqualTo(sent.toByteArray())
+                .isEqualTo(Wire.encode(new Old.Stored(Map.of("k", OLD))));
+        assertThat(Wire.decode(Wire.encode(hinted, 5), New.Stored.class)).isEqualTo(hinted);
     }
 
     @Test
