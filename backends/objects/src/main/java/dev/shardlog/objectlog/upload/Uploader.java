@@ -254,7 +254,9 @@ final class Uploader {
                         rest(startNs, cargo, puts);
                     }
                     recheck(puts);
-                    if (filling != null) {
+                    // An ordinary batch waits while the reserve is in use, so another look at once would find nothing
+                    // again.
+                    if (filling != null && (!cargo.isEmpty() || filling.isInReserve() == needsReserve())) {
                         armFlush();
                     }
                 },
