@@ -15,3 +15,8 @@ What remains needs every witness of the heir's writes to be gone, old or silent 
 A start counts only once its epoch has a durable write, since an announced segment is noted before its start is certain. It is ignored if that epoch or a later one is found, whose own origin then decides.
 
 **Tests.** `DeposedCutTest` has the whole story on a simulated cluster, and fails without the note. `ChainRebuildTest.aLostWritesPositionIsNotFilledFromACutWhoseLinkLost` has no witness, and is expected to fail.
+
+**A second sighting,** by seed 2,000,000,007 of `CrashingFeedsTest` at be6eeade. There the link had won. A write that was sent to both segments during the cut reached only the old one, beyond its recorded end, and the next owner gave that position again.
+Three of four brokers, two members and every writer then lost their disks, and the third member got an old one. The last broker still had that write, and nothing said that it had been cut off.
+
+The simulator demanded there what cannot be had, so any change that moved its events could fail it. `GapWatch` now excuses just this: the positions from a later owner's start on, when none of its segments is found and no disk has a note of its epoch.

@@ -141,6 +141,9 @@ final class Disasters {
         stage.tell("wipe " + wiped);
         wiped.forEach(stopped::wipe);
         recoverOrBringBack(stopped, new Declarations(Set.of(), Set.of(), losesBrokers), latest);
+        if (losesBrokers) {
+            gaps.keepWitnesses(stopped.notes());
+        }
         unreached.forEach(this::restartOnceItNotices);
         stopped.start();
         clients.reconnect();

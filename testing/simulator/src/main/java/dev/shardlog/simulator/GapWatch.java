@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
@@ -11,6 +12,7 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.testkit.SimBucket;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class GapWatch implements Consumer<ClusterState> {
     /** How many offsets of each segment the spare packs had then. */
     private final Map<SegmentId, Long> spared = new HashMap<>();
 
+    /** What the witnesses still knew after that loss, if it was one of disks. */
+    private @Nullable List<DurableEnds> notes;
+
     GapWatch(History history, SimBucket bucket) {
         this.bucket = bucket;
         this.history = history;
@@ -34,12 +39,17 @@ final class GapWatch implements Consumer<ClusterState> {
     /** An operator accepts the loss of what this state has on brokers, and of all that came after it. */
     void allow(ClusterState last) {
         beforeLoss = last;
+        notes = null;
         spared.clear();
         bucket.keys(Keys.SPARES).stream()
                 .map(key -> Keys.parsePack(key).orElseThrow())
                 .sorted(Comparator.comparingLong(Keys.Pack::offset))
                 .filter(pack -> pack.offset() <= spared.getOrDefault(pack.first(), 0L))
                 .forEachOrdered(pack -> spared.merge(pack.first(), pack.next(), Math::max));
+    }
+
+    void keepWitnesses(List<DurableEnds> left) {
+        notes = left;
     }
 
     @Override
@@ -53,8 +63,26 @@ final class GapWatch implements Consumer<ClusterState> {
                             .chain()
                             .segments()
                             .forEach(segment -> check(segment, gap));
+                    excuseAnUnwitnessedHeir(shard, gap);
                 }
             }
+        }
+    }
+
+    /** The known bug wrong-1191. If nothing is left of a later owner, not even a note, no rebuild can tell where the last one that it finds was cut off. */
+    private void excuseAnUnwitnessedHeir(Shard rebuilt, Gap gap) {
+        int shard = rebuilt.number();
+        int found = rebuilt.chain().segments().stream()
+                .filter(segment -> segment.start() <= gap.from())
+                .mapToInt(segment -> segment.id().epoch())
+                .max()
+                .orElseThrow();
+        if (notes != null && notes.stream().allMatch(ends -> ends.of(shard).epoch() <= found)) {
+            requireNonNull(beforeLoss).shard(shard).chain().segments().stream()
+                    .filter(segment -> segment.id().epoch() > found)
+                    .findFirst()
+                    .filter(heirs -> heirs.start() < gap.from())
+                    .ifPresent(heirs -> history.forget(shard, heirs.start(), gap.to()));
         }
     }
 

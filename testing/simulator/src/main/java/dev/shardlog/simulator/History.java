@@ -60,6 +60,7 @@ public final class History {
     private final Map<Integer, Long> positions = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Set<Integer> acked = new HashSet<>();
+    private final Set<Integer> displaced = new HashSet<>();
     private final Set<Integer> required = new HashSet<>();
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
     private final Map<Integer, Set<Gap>> gaps = new HashMap<>();
@@ -134,6 +135,9 @@ public final class History {
         if (write.index().equals(INDEX)) {
             int number = numberOf(write);
             Sent origin = sent.get(number);
+            if (displaced.remove(number)) {
+                positions.remove(number);
+            }
             check(origin.shard() == shard, "a write is in its own shard", shard, position);
             check(
                     positions.computeIfAbsent(number, unplaced -> position) == position,
@@ -216,6 +220,16 @@ public final class History {
                         none -> new TreeSet<>(
                                 Comparator.comparingLong(Gap::from).thenComparingLong(Gap::to)))
                 .add(gap);
+    }
+
+    /** Lets other writes take these positions, and theirs be found once more. */
+    void forget(int shard, long from, long to) {
+        Map<Long, Slot> lost = logs.get(shard).subMap(from, to);
+        lost.values().stream()
+                .map(slot -> slot.record.write())
+                .filter(write -> write.index().equals(INDEX))
+                .forEach(write -> displaced.add(numberOf(write)));
+        lost.clear();
     }
 
     /** One past the last position that a reader has got from a segment. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DurableEnds;
+import dev.shardlog.cluster.backends.WitnessFiles;
 import dev.shardlog.metadata.MemberDisks;
 import dev.shardlog.recovery.ClusterRecovery;
 import dev.shardlog.recovery.Declarations;
@@ -14,6 +16,7 @@ import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -58,6 +61,16 @@ public final class StoppedCluster {
 
     SimDisk disk(String name) {
         return requireNonNull(disks.get(name));
+    }
+
+    /** The notes on the disks that all nodes will go on with. */
+    List<DurableEnds> notes() {
+        return cluster.names().stream()
+                .map(name -> disks.containsKey(name)
+                        ? disk(name)
+                        : cluster.node(name).disk())
+                .map(disk -> WitnessFiles.endsOn(cluster.witnessFolder(disk)))
+                .toList();
     }
 
     public ClusterRecovery.Result recover(Declarations declared) {

@@ -38,15 +38,15 @@ public final class WitnessFiles {
 
     /** What a disk tells a recovery. */
     public static KnownEnds positionsOn(Disk disk) {
+        return endsOn(disk).positions();
+    }
+
+    public static DurableEnds endsOn(Disk disk) {
         try {
-            return endsOn(disk).positions();
+            return new DurableEnds().raise(read(disk, NAMES.getFirst())).raise(read(disk, NAMES.getLast()));
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
-    }
-
-    private static DurableEnds endsOn(Disk disk) throws IOException {
-        return new DurableEnds().raise(read(disk, NAMES.getFirst())).raise(read(disk, NAMES.getLast()));
     }
 
     /** Call it first. A process that was killed may have left the newer file unsynced, and the older one is about to be overwritten. */
