@@ -29,3 +29,10 @@ A third flaw showed on quiet cores. A copy far slower than the rest is left to i
 
 There the emptied copy needed 102 s. One cause was that its loan went at the pace of merged segments, 100 MB/s at most, while a reload makes about 80 MB/s of files. So each of the four rounds was nearly as long as the first, and no feed was slowed meanwhile.
 A loan now goes at up to 250 MB/s, and a round that is over half the size of the last one ends them. The rate of a reload's files is an estimate. Two runs on shared cores did not isolate this, since the node's warm-up alone took 17 and 24 s there.
+
+## From another zone
+
+By default each zone has one copy, so no peer ever lent its files. [At full size](where-the-time-goes.md#the-faults) an emptied copy took a snapshot that was 190 s old, and served again after 115 s.
+It now asks another zone if the snapshot is far behind the log. That is 1.8 GB there, or about four cents. It has not run at that size.
+
+A copy that has sound files of its own still asks only its zone, unless it is far behind the snapshot too. Otherwise a zone that returns after 20 s would pull every partition from the two that are carrying its load.

@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
@@ -14,13 +15,15 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/** Decides when a {@link Recovery} starts from the checkpoint of another copy in its zone. Its futures give the files if it has them, and never fail. */
+/** Decides when a {@link Recovery} starts from the checkpoint of another copy. Its futures give the files if it has them, and never fail. */
 final class PeerRecovery {
     /** After a failure, so that the other sources get their turn. */
     private static final Duration PAUSE = Duration.ofSeconds(5);
@@ -71,13 +74,33 @@ final class PeerRecovery {
     /** Takes the place of local files that are of no use. */
     CompletableFuture<Optional<Replacement>> replace(ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
-        List<Member> lenders = Borrowing.lenders(state, partition.id(), around.name());
-        if (snapshot == null || lenders.isEmpty() || !loop.hasElapsed(triedNs, PAUSE)) {
+        if (snapshot == null || !loop.hasElapsed(triedNs, PAUSE)) {
             return completedFuture(Optional.empty());
         }
-        return borrow(lenders, lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()))
+        return lendersInPlaceOf(snapshot, state)
+                .thenCompose(lenders -> lenders.isEmpty()
+                        ? completedFuture(Optional.<Replacement>empty())
+                        : borrow(
+                                lenders,
+                                lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage())))
                 .exceptionally(error -> Optional.empty())
                 .whenComplete((copied, error) -> triedNs = loop.nowNs());
+    }
+
+    /** The snapshot is free, so other zones are asked only to spare a long replay. */
+    private CompletableFuture<List<Member>> lendersInPlaceOf(Snapshot snapshot, ClusterState state) {
+        List<Member> near = Borrowing.lenders(state, partition.id(), around.name());
+        List<Member> distant = Borrowing.distantLenders(state, partition.id(), around.name());
+        if (!near.isEmpty() || distant.isEmpty()) {
+            return completedFuture(near);
+        }
+        List<Integer> shards = partition.shards();
+        Map<Integer, Long> positions = IntStream.range(0, shards.size())
+                .boxed()
+                .collect(toMap(shards::get, slot -> snapshot.positions()[slot]));
+        return around.log()
+                .tails(shards)
+                .thenApply(tails -> around.tuning().isFarBehind(positions, tails) ? distant : List.of());
     }
 
     private CompletableFuture<Optional<Replacement>> borrow(List<Member> lenders, Predicate<String> lineages) {

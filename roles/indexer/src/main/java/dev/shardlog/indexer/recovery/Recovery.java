@@ -45,7 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a partition once, from the first source that is sound: the local files, those of a peer in this zone, the snapshot, the snapshot with which a peer
+ * Opens a partition once, from the first source that is sound: the local files, those of a peer, the snapshot, the snapshot with which a peer
  * replaces a bad one, or the log if that still starts at 0. Its owner repeats {@link #attempt} until one succeeds.
  *
  * <p>No error proves that the local files are lost for good. So they are deleted only once another source is known to be sound, and are tried

@@ -17,12 +17,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a folder hold a new checkpoint of another copy in this zone. Unlike a snapshot, that is seconds old, and has the segments
- * that the zone's leader has, so the new copy inverts little and transfers nothing twice.
+ * Makes a folder hold a new checkpoint of another copy. Unlike a snapshot, that is seconds old. One from this zone also has the
+ * segments that the zone's leader has, so the new copy inverts little and transfers nothing twice.
  */
 public final class Borrowing {
     private static final Logger LOG = LoggerFactory.getLogger(Borrowing.class);
@@ -55,6 +56,15 @@ public final class Borrowing {
     public static List<Member> lenders(ClusterState state, int partition, String name) {
         return Leaders.rank(state, state.zoneOf(name)).getOrDefault(partition, List.of()).reversed().stream()
                 .filter(copy -> copy.up() && !copy.name().equals(name))
+                .toList();
+    }
+
+    /** The serving copies in other zones that are up. Their bytes cost money, and their segments are not this zone's. */
+    public static List<Member> distantLenders(ClusterState state, int partition, String name) {
+        return state.layout().find(partition).stream()
+                .flatMap(found -> found.replicas().stream())
+                .flatMap(copy -> Stream.ofNullable(state.members().get(copy)))
+                .filter(copy -> copy.up() && !copy.zone().equals(state.zoneOf(name)))
                 .toList();
     }
 

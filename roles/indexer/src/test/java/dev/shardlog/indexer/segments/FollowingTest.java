@@ -452,6 +452,31 @@ class FollowingTest {
         assertAllAgree();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 20_000})
+    void aCopyAloneInItsZoneAsksAnotherZoneOnlyIfTheSnapshotIsFarBehind(int laterWrites) {
+        start(7, "a", "a", "a", "b");
+        rig.keepsWholeLog = true;
+        run(10);
+        writing = false;
+        run(10);
+        SimBucket.Rule uploads = rig.bucket.refuse(call -> call.verb() == SimBucket.Verb.PUT);
+        for (int n = 0; n < laterWrites; n++) {
+            rig.append(Write.upsert("shop", "id-" + n % 300, "{\"title\":\"lamp %d\"}".formatted(n)));
+        }
+        run(40);
+        String cold = ALL.getLast();
+        long before = rig.recordsRead;
+        rig.restart(cold, new MemoryFolders());
+        run(5);
+
+        assertThat(rig.conditions.get(cold).ready()).isTrue();
+        assertThat(rig.recordsRead - before).as("writes read from the log").isLessThan(1000);
+        assertThat(figure(cold, "segment_bytes_taken") > 0).isEqualTo(laterWrites > 1000);
+        uploads.lift();
+        assertAllAgree();
+    }
+
     @Test
     void oldFilesSurviveALenderThatFails() {
         start(7);
