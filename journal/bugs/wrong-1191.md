@@ -20,3 +20,4 @@ A start counts only once its epoch has a durable write, since an announced segme
 Three of four brokers, two members and every writer then lost their disks, and the third member got an old one. The last broker still had that write, and nothing said that it had been cut off.
 
 The simulator demanded there what cannot be had, so any change that moved its events could fail it. `GapWatch` now excuses just this: the positions from a later owner's start on, when none of its segments is found and no disk has a note of its epoch.
+A second reader, a model, found the first form of that too wide in three ways, which are closed. A note that was never stored would still be excused; `DeposedCutTest` guards that.

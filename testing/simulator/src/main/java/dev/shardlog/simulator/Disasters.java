@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.recovery.ClusterRecovery;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Failure;
@@ -140,9 +141,12 @@ final class Disasters {
         }
         stage.tell("wipe " + wiped);
         wiped.forEach(stopped::wipe);
+        List<DurableEnds> notes = new ArrayList<>(stopped.notes());
         recoverOrBringBack(stopped, new Declarations(Set.of(), Set.of(), losesBrokers), latest);
         if (losesBrokers) {
-            gaps.keepWitnesses(stopped.notes());
+            // Members' disks may have been brought back.
+            notes.addAll(stopped.notes());
+            gaps.keepWitnesses(notes);
         }
         unreached.forEach(this::restartOnceItNotices);
         stopped.start();

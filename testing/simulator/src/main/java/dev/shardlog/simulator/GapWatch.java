@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.backends.DurableEnds;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
@@ -72,17 +73,22 @@ final class GapWatch implements Consumer<ClusterState> {
     /** The known bug wrong-1191. If nothing is left of a later owner, not even a note, no rebuild can tell where the last one that it finds was cut off. */
     private void excuseAnUnwitnessedHeir(Shard rebuilt, Gap gap) {
         int shard = rebuilt.number();
+        Chain before = requireNonNull(beforeLoss).shard(shard).chain();
         int found = rebuilt.chain().segments().stream()
-                .filter(segment -> segment.start() <= gap.from())
                 .mapToInt(segment -> segment.id().epoch())
+                .filter(epoch -> epoch <= before.epoch())
                 .max()
-                .orElseThrow();
-        if (notes != null && notes.stream().allMatch(ends -> ends.of(shard).epoch() <= found)) {
-            requireNonNull(beforeLoss).shard(shard).chain().segments().stream()
-                    .filter(segment -> segment.id().epoch() > found)
-                    .findFirst()
-                    .filter(heirs -> heirs.start() < gap.from())
-                    .ifPresent(heirs -> history.forget(shard, heirs.start(), gap.to()));
+                .orElse(before.epoch());
+        List<Segment> heirs = before.segments().stream()
+                .filter(segment -> segment.id().epoch() > found)
+                .toList();
+        if (notes != null
+                && notes.stream().allMatch(ends -> ends.of(shard).epoch() <= found)
+                && !heirs.isEmpty()
+                && heirs.getFirst().start() < gap.from()) {
+            Gap lost = new Gap(heirs.getFirst().start(), gap.to());
+            heirs.forEach(segment -> check(segment, lost));
+            history.forget(shard, lost.from(), gap);
         }
     }
 

@@ -60,7 +60,7 @@ public final class History {
     private final Map<Integer, Long> positions = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Set<Integer> acked = new HashSet<>();
-    private final Set<Integer> displaced = new HashSet<>();
+    private final Map<Integer, Long> displacedBelow = new HashMap<>();
     private final Set<Integer> required = new HashSet<>();
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
     private final Map<Integer, Set<Gap>> gaps = new HashMap<>();
@@ -135,7 +135,8 @@ public final class History {
         if (write.index().equals(INDEX)) {
             int number = numberOf(write);
             Sent origin = sent.get(number);
-            if (displaced.remove(number)) {
+            if (position < displacedBelow.getOrDefault(number, 0L)) {
+                displacedBelow.remove(number);
                 positions.remove(number);
             }
             check(origin.shard() == shard, "a write is in its own shard", shard, position);
@@ -222,13 +223,13 @@ public final class History {
                 .add(gap);
     }
 
-    /** Lets other writes take these positions, and theirs be found once more. */
-    void forget(int shard, long from, long to) {
-        Map<Long, Slot> lost = logs.get(shard).subMap(from, to);
+    /** Lets other writes take the positions from here to a gap. The writes that lay there, or in it, may be among those. */
+    void forget(int shard, long from, Gap gap) {
+        Map<Long, Slot> lost = logs.get(shard).subMap(from, gap.to());
         lost.values().stream()
                 .map(slot -> slot.record.write())
                 .filter(write -> write.index().equals(INDEX))
-                .forEach(write -> displaced.add(numberOf(write)));
+                .forEach(write -> displacedBelow.put(numberOf(write), gap.from()));
         lost.clear();
     }
 
