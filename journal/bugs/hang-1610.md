@@ -29,3 +29,5 @@ A verdict of "down" deals shards by their count inside the state machine, so the
 The others carry at most twice their share, so where most writers are starved, shards still move among them.
 
 **Test.** `StarvedWritersTest`.
+
+**On machines.** The second run at full size had the fix, and other hosts. The leader moved 33 shards off running writers in the whole run; verdicts of "down" are not counted in that. It also showed [hang-1613](hang-1613.md).

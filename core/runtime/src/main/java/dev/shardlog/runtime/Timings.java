@@ -161,6 +161,11 @@ public record Timings(double scale) {
         return millis(800);
     }
 
+    /** The median wait from which a writer that is far slower than the others gives up shards. */
+    public Duration laggingWrite() {
+        return millis(150);
+    }
+
     /** How long a takeover may take before it announces its first segment, so as to overlap its seal and its commit. */
     public Duration slowSeal() {
         return millis(150);

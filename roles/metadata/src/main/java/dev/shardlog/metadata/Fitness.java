@@ -49,6 +49,7 @@ final class Fitness {
     private final PeerHealth<String> health;
 
     private final SlowStart slowStart;
+    private final Laggards laggards;
 
     /** The run of each writer that its standing is about. A restart is no relapse. */
     private final Map<String, Long> runs = new HashMap<>();
@@ -76,6 +77,7 @@ final class Fitness {
                 new PeerHealth.Policy(
                         timings.linkSilence(), 1, timings.knockGap(), FIRST_PROBATION, LONGEST_PROBATION));
         this.slowStart = new SlowStart(loop);
+        this.laggards = new Laggards(loop);
         loop.everyExactly(tick, this::check);
     }
 
@@ -158,6 +160,7 @@ final class Fitness {
             lead();
         } else {
             dials.clear();
+            laggards.clear();
         }
     }
 
@@ -176,7 +179,10 @@ final class Fitness {
         }
         List<Handover.Writer> writers = writers();
         Handover handover = new Handover(outlook(), timings, writers, appends);
-        List<MemberCommand.Assign.Move> moves = handover.moves(this::isStuck);
+        Set<String> lagging = laggards.judge(writers, feed.state().backends().keySet());
+        List<MemberCommand.Assign.Move> urgent = handover.moves(this::isStuck);
+        List<MemberCommand.Assign.Move> moves =
+                urgent.isEmpty() && !moving ? handover.relief(lagging, laggards::isSlow) : urgent;
         Map<String, Long> losses = moves.stream()
                 .collect(Collectors.groupingBy(
                         move -> feed.state().shard(move.shard()).owner(), TreeMap::new, Collectors.counting()));
@@ -189,7 +195,7 @@ final class Fitness {
                 health.answered(writer.name());
             }
         }
-        losses.keySet().forEach(slowStart::lostShards);
+        losses.keySet().forEach(urgent.isEmpty() ? slowStart::lagged : slowStart::lostShards);
         if (!moves.isEmpty() && !moving) {
             writers.stream()
                     .filter(writer ->
@@ -198,7 +204,9 @@ final class Fitness {
                             "{} shards leave {}: {}",
                             losses.get(writer.name()),
                             writer.name(),
-                            cause(writer, handover)));
+                            urgent.isEmpty()
+                                    ? "its writes wait far longer than the other writers'"
+                                    : cause(writer, handover)));
             moving = true;
             loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
         }

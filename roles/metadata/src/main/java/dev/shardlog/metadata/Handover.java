@@ -138,6 +138,31 @@ final class Handover {
                         : Stream.empty());
     }
 
+    /** Heirs for half of the shards of each of these {@link Laggards}. None is urgent, so only a quick takeover will do. */
+    List<Move> relief(Set<String> laggards, Predicate<String> isSlow) {
+        Set<Integer> leaving = new TreeSet<>();
+        for (String laggard : laggards) {
+            List<Shard> own = state.shards().stream()
+                    .filter(shard -> shard.owner().equals(laggard))
+                    .toList();
+            own.stream()
+                    .filter(shard -> shard.settledOn(shard.target()))
+                    .limit(own.size() / 2)
+                    .forEach(shard -> leaving.add(shard.number()));
+        }
+        return leaving.isEmpty()
+                ? List.of()
+                : deal(shard -> writers.stream()
+                        .filter(heir -> leaving.contains(shard.number())
+                                && heir.trusted()
+                                && !heir.isLimited()
+                                && !isSlow.test(heir.name())
+                                && !state.isHandingOver(heir.name())
+                                && heir.condition().ready()
+                                && hasJustReached(heir, shard.backend())
+                                && outlook.isQuick(shard, heir.name())));
+    }
+
     /** Gives each shard to the best of its heirs, if it has any. */
     private List<Move> deal(Function<Shard, Stream<Writer>> heirs) {
         Map<String, Integer> counts = new HashMap<>();

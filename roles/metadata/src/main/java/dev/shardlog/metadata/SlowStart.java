@@ -1,5 +1,7 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -54,6 +56,13 @@ final class SlowStart {
         }
         known.isCounted = true;
         known.isTrusted = false;
+    }
+
+    /** One that was too slow for its shards will be so again, so even its first fault has steps. */
+    void lagged(String writer) {
+        lostShards(writer);
+        Faults known = requireNonNull(faults.get(writer));
+        known.step = known.step.isZero() ? FIRST_STEP : known.step;
     }
 
     /** Call once a tick. The steps begin again whenever a probation ends. */

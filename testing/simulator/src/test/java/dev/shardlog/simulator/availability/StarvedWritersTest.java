@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
@@ -12,6 +13,7 @@ import dev.shardlog.simulator.SteadyWrites;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,52 @@ class StarvedWritersTest {
             scene.cluster.awaitGreen();
         }
         assertThat(scene.cluster.names(Role.WRITER)).allMatch(writer -> held(writer) <= 2 * SHARE);
+    }
+
+    @Test
+    void aWriterThatIsFarSlowerThanTheOthersKeepsOnlyWhatItCanCarry() {
+        start(1, 4);
+        delayAppends(writer -> writer.equals("writer-1") && held(writer) > BEARABLE);
+        scene.runMillis(20_000);
+        int before = takeovers();
+        int slowSeconds = 0;
+        for (int second = 0; second < 100; second++) {
+            writes.forgetWaits();
+            scene.runMillis(1000);
+            slowSeconds += writes.longestWait(scene.clients.allShards()).compareTo(ofMillis(200)) > 0 ? 1 : 0;
+        }
+        assertThat(slowSeconds).as("seconds with slow writes, of 100").isLessThan(20);
+        assertThat(takeovers() - before).isLessThan(2 * SHARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void noShardMovesWhenHalfOfTheWritersOrMoreAreSlow(int slow) {
+        start(1, 4);
+        int before = takeovers();
+        delayAppends(scene.cluster.names(Role.WRITER).subList(0, slow)::contains);
+        scene.runMillis(20_000);
+        assertThat(takeovers()).isEqualTo(before);
+    }
+
+    @Test
+    void norWhenOneIsSlowForThreeSeconds() {
+        start(1, 4);
+        int before = takeovers();
+        delayAppends("writer-1"::equals);
+        scene.runMillis(3000);
+        delayAppends(writer -> false);
+        scene.runMillis(10_000);
+        assertThat(takeovers()).isEqualTo(before);
+    }
+
+    private void delayAppends(Predicate<String> ofWriters) {
+        scene.world
+                .wires()
+                .setExtraDelay(message ->
+                        !message.answer() && message.request() instanceof AppendBlocks && ofWriters.test(message.from())
+                                ? ofMillis(250)
+                                : Duration.ZERO);
     }
 
     private void pauseUntilItsShardsLeave(String writer) {
