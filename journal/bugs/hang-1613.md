@@ -9,6 +9,4 @@ It keeps its last shard. A writer with twice the median's load is left alone, si
 
 The factors were fitted to that run's samples. The fix did not run on machines.
 
-**Not mended.** In that run a restarted writer also got its six shards at once, stalled on its cold code, and lost them, so a write waited 3 s. It kept them the second time. One shard at a time would spare five of the six, but not the first, and would prolong every rolling restart.
-
 **Test.** `StarvedWritersTest.aWriterThatIsFarSlowerThanTheOthersKeepsOnlyWhatItCanCarry`, and the two after it.

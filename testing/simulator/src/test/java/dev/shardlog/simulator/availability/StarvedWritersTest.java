@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -136,6 +137,23 @@ class StarvedWritersTest {
         delayAppends(writer -> false);
         scene.runMillis(10_000);
         assertThat(takeovers()).isEqualTo(before);
+    }
+
+    @Test
+    @KnownBug(id = "hang-1615", failsWith = "shards that waited")
+    void aRestartedWriterMeetsItsColdCodeWithOneShard() {
+        start(1, 3);
+        scene.cluster.node("writer-1").kill();
+        scene.until("its shards to leave", () -> held("writer-1") == 0);
+        scene.cluster.reboot("writer-1");
+        scene.until("its first shard", () -> held("writer-1") > 0);
+        writes.forgetWaits();
+        scene.cluster.node("writer-1").cpu().occupy(STALL.toNanos());
+        scene.runMillis(2000);
+        assertThat(scene.clients.allShards())
+                .filteredOn(shard -> writes.longestWait(List.of(shard)).compareTo(ofMillis(100)) > 0)
+                .as("shards that waited")
+                .hasSizeLessThan(2);
     }
 
     private void delayAppends(Predicate<String> ofWriters) {

@@ -17,6 +17,8 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.simulator.Nemesis;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SteadyWrites;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -82,6 +84,27 @@ class TakeoverTest {
     void aTakeoverWhoseSealAndCommitsAreAllHeldPaysTheDelayOnce(String backend) {
         assertThat(longestWaitAfterAPause(backend, message -> isSeal(message) || Nemesis.isLink(message.request())))
                 .isBetween(HOLD, Duration.ofSeconds(4));
+    }
+
+    @Test
+    @KnownBug(id = "hang-1614", failsWith = "the longest wait")
+    void soDoesOneThatMeetsARoll() {
+        Scene scene = new Scene(1, BROKERS);
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
+        scene.runMillis(6000);
+        Wires.Rule roll = scene.holdLinksOf(scene.owner(0));
+        scene.until("a roll", () -> roll.hits() > 0);
+        scene.runMillis(300);
+        scene.world
+                .wires()
+                .setExtraDelay(message -> !message.answer() && (isSeal(message) || Nemesis.isLink(message.request()))
+                        ? HOLD
+                        : Duration.ZERO);
+        scene.cluster.node(scene.owner(0)).pause();
+        scene.runMillis(12_000);
+        assertThat(writes.longestWait(scene.clients.allShards()))
+                .as("the longest wait")
+                .isLessThan(Duration.ofSeconds(4));
     }
 
     /** A shard whose owner is paused, and whose heir has announced a segment while its seal is held. Its link is held for good. */
