@@ -95,7 +95,7 @@ final class Consensus {
             Runnable differs) {
         Image.Seat seat = seats.seat();
         this.seating = seats.version();
-        this.versionAtGate = store.image().latest().version();
+        this.versionAtGate = store.image().latestVersion();
         this.restarts = new Restarts(seat.members().size(), restarted, versionAtGate);
         this.isOnCopy = isOnCopy;
         this.self = seat.self();

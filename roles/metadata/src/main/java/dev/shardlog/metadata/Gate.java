@@ -128,6 +128,7 @@ final class Gate {
             Runs runs,
             Seats seats,
             StoreFormat.Contents disk,
+            ClusterState storedState,
             boolean isNewcomer,
             Release release) {
         this.release = release;
@@ -141,7 +142,7 @@ final class Gate {
         this.handOverTimeout = new GrowingTimeout(loop, loop.timings().dial(), LONGEST_HANDOVER);
         this.openedNs = loop.awakeNs();
         this.source = self;
-        this.storedState = disk.image().latest();
+        this.storedState = storedState;
         Testimony dispute = Eras.dispute(storedState);
         this.stored =
                 dispute != null && seats.owns(disk.image()) ? disk.image().emptied() : seats.startingFrom(disk.image());
@@ -150,7 +151,7 @@ final class Gate {
                 || (disk.image().tip().index() == 0 && !isNewcomer)
                 || stored.tip().index() == 0;
         this.held = stored;
-        this.heldState = stored.latest();
+        this.heldState = stored.equals(disk.image()) ? storedState : stored.latest();
         StoreFormat.Mark whole = disk.whole();
         note(
                 self,

@@ -71,9 +71,20 @@ record Image(int term, @Nullable Seat seat, Snapshot snapshot, List<Entry> entri
                 : new Tip(entries.getLast().term, entries.getLast().index);
     }
 
-    /** The state after every entry, committed or not. */
+    /** The state after every entry, committed or not. That is a replay, which takes seconds if the state is large. */
     ClusterState latest() {
         return snapshot.after(entries).ledger().state();
+    }
+
+    /** That of {@link #latest}, with no replay. */
+    long latestVersion() {
+        for (Entry entry : entries.reversed()) {
+            Patch patch = entry.decision().patch();
+            if (patch != null) {
+                return patch.version();
+            }
+        }
+        return snapshot.ledger().state().version();
     }
 
     /** With no log, but the same term and seat. */

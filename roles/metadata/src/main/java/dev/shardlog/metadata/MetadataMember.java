@@ -224,16 +224,18 @@ public final class MetadataMember {
 
     private void openGate() {
         StoreFormat.Contents stored;
+        ClusterState latest;
         boolean isNewcomer;
         try {
             stored = MemberStore.read(disk, tuning.release());
-            seats.load(stored.image());
+            latest = stored.image().latest();
+            seats.load(stored.image(), latest);
             isNewcomer = tickets.hasOneOf(seats.seating());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
         if (!seats.isSpare()) {
-            Gate opened = new Gate(loop, network, runs, seats, stored, isNewcomer, tuning.release());
+            Gate opened = new Gate(loop, network, runs, seats, stored, latest, isNewcomer, tuning.release());
             gate = opened;
             storeAndRun(opened.passed(), opened::restarted);
         }
@@ -271,7 +273,7 @@ public final class MetadataMember {
     }
 
     private void run(Image image, Set<Address> restarted) {
-        seats.load(image);
+        seats.load(image, image.latest());
         try {
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);

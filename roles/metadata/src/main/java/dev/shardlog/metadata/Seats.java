@@ -153,10 +153,9 @@ final class Seats {
                 : new Image(Math.max(stored.term(), base.term()), seat(), base, List.of());
     }
 
-    /** Takes what the member's disk says. Only its snapshot is known to be committed. */
-    void load(Image stored) {
+    /** Takes what the member's disk says, and the state after its last entry. Only its snapshot is known to be committed. */
+    void load(Image stored, ClusterState latest) {
         Known onDisk = knownBy(stored.snapshot().ledger().state());
-        ClusterState latest = stored.latest();
         boolean isDisputed = Eras.dispute(latest) != null;
         // What another member has said outweighs a disputed disk.
         if (onDisk.replaces(known) && !(isDisputed && hasLoaded)) {

@@ -97,6 +97,13 @@ final class StoreFormatTest {
         assertThat(MemberStore.read(rewritten, Release.CURRENT)).isEqualTo(whole);
     }
 
+    @Property(tries = 100, seed = "1")
+    void theLatestVersionIsKnownWithoutAReplay(@ForAll long seed) throws IOException {
+        for (Image image : History.draw(new SplittableRandom(seed)).images()) {
+            assertThat(image.latestVersion()).isEqualTo(image.latest().version());
+        }
+    }
+
     @Property(tries = 300, seed = "2")
     void aTornFlushLosesOnlyItself(@ForAll long seed, @ForAll boolean zeroFilled) throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
