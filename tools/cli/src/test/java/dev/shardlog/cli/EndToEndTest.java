@@ -229,7 +229,7 @@ class EndToEndTest {
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             String move = "move-bucket --to " + describe(minio, store);
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-                underLoad(client, acked, "switch --to objects", move, "wait", move);
+                underLoad(client, acked, "switch --to objects", move, move, "wait");
             }
             terminal.succeeds("down");
             Files.move(Path.of(manifest.node("indexer-1").data()), store.resolve("lost-index"));

@@ -3,6 +3,7 @@ package dev.shardlog.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
@@ -96,9 +97,11 @@ public final class Node implements AutoCloseable {
         if (!isClosed) {
             loops.forEach(EventLoop::close);
             loops.clear();
-            requireNonNull(main).closeBuckets();
+            Host old = requireNonNull(main);
             main = null;
             assemble();
+            // The SDK logs errors if a call is still under way.
+            requireNonNull(main).loop().schedule(S3Bucket.TIMEOUT.multipliedBy(2), old::closeBuckets);
         }
     }
 

@@ -113,7 +113,7 @@ public final class BucketMove {
     private final Folders target;
     private final Formats formats;
     private final boolean acceptsLoss;
-    private final BucketCopy copy;
+    private @Nullable BucketCopy copy;
     /** As of the last audit. */
     private final Map<String, Set<SegmentId>> lackingByBackend = new TreeMap<>();
 
@@ -133,23 +133,30 @@ public final class BucketMove {
         this.target = target;
         this.formats = formats;
         this.acceptsLoss = acceptsLoss;
-        this.copy = new BucketCopy(loop, source.of(null), target.of(null), COPIES_AT_ONCE);
+    }
+
+    /** No bucket is opened for a move that is refused at once. */
+    private BucketCopy copy() {
+        if (copy == null) {
+            copy = new BucketCopy(loop, source.of(null), target.of(null), COPIES_AT_ONCE);
+        }
+        return copy;
     }
 
     public long copiedBytes() {
-        return copy.copiedBytes();
+        return copy == null ? 0 : copy.copiedBytes();
     }
 
     /** Completes once the target is the cluster's bucket, which it may be already. */
     public CompletableFuture<Done> run() {
         return retry(metadata::sync)
                 .thenAccept(BucketMove::requireFollowers)
-                .thenCompose(done -> copy.tryTarget())
+                .thenCompose(done -> copy().tryTarget())
                 .thenCompose(done -> retry(() -> labelsIn(source)))
                 .thenCompose(labels -> labels.isEmpty()
                         ? requireMoved()
                         : requireNoStranger(labels)
-                                .thenCompose(done -> copy.isOneBucket())
+                                .thenCompose(done -> copy().isOneBucket())
                                 .thenCompose(isOne -> isOne && isInUse(labels) ? Done.now() : move(isOne)));
     }
 
@@ -230,11 +237,11 @@ public final class BucketMove {
     private CompletableFuture<Done> copyAll(List<Label> labels) {
         return retry(() -> metadata.sync()
                         .thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
-                .thenCompose(copy::copyAll)
-                .thenCompose(done -> copy.copyListed(BucketMove::isStillWritten))
+                .thenCompose(copy()::copyAll)
+                .thenCompose(done -> copy().copyListed(BucketMove::isStillWritten))
                 .thenCompose(done -> complete(labels, ATTEMPTS))
                 // A lifecycle rule may cover the copies, and spare the small objects of the first trial.
-                .thenCompose(done -> copy.tryTarget());
+                .thenCompose(done -> copy().tryTarget());
     }
 
     private static boolean isStillWritten(String key) {
@@ -256,7 +263,7 @@ public final class BucketMove {
                                 + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
             }
             return loop.sleep(PAUSE)
-                    .thenCompose(done -> copy.pass(BucketMove::isStillWritten))
+                    .thenCompose(done -> copy().pass(BucketMove::isStillWritten))
                     .thenCompose(done -> complete(labels, attempts - 1));
         });
     }
