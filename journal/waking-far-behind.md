@@ -36,3 +36,14 @@ By default each zone has one copy, so no peer ever lent its files. [At full size
 It now asks another zone if the snapshot is far behind the log. That is 1.8 GB there, or about four cents. It has not run at that size.
 
 A copy that has sound files of its own still asks only its zone, unless it is far behind the snapshot too. Otherwise a zone that returns after 20 s would pull every partition from the two that are carrying its load.
+
+## It still misses
+
+With faster loans the emptied copy needed 82 s on 32 cores, and 14% of the queries failed once the other was paused. A trace on five cores, with half the products and under a third of the queries, took 35 s:
+
+| Seconds | The copy | The reload |
+|---|---|---|
+| 0 to 24 | Starts, warms up, and borrows 511 and 363 MiB. It reports no progress | Runs at full speed, since a silent copy slows nobody |
+| 24 to 35 | Inverts what came since its last round | Is halved, as designed |
+
+So most of the time passes before pacing knows of the copy. Left to try: a copy that is opening could report that, and halve a flood for a bounded time. Why 32 cores take longer than five was not traced.
