@@ -22,4 +22,16 @@ Three things that a restart had hidden:
 - A node that still trusts the old bucket can hear of a snapshot in the new one, and would have called it lost. An absent object now counts only if the label is still the one that the node has found.
 - A repeat of the command, with files that name the new bucket already, counted as a cancellation, and closed the bucket for some seconds. It now fences nobody unless a move is unfinished.
 
+Two more came out of a run on real processes. A node read the new keys before it took the new bucket, and sent them to the old one. And a writer or broker would have stayed yellow after a move to a bucket
+without keys, since adding or removing them needed a restart in every role. `KeyringTest` has both.
+
+**Measured** between two MinIO servers, with 13 processes on four shared cores and about 600 writes a second over HTTP, once each. Afterwards the old server was killed and both indexers emptied.
+
+| | The command took | Green after | Longest write | Writes found |
+|---|---|---|---|---|
+| Three moves in a row, of 1 to 4 MB | 6 to 8 s | 11, 16 and 26 s, since shards return from their fallback more slowly each time | 1.2 s | 62,840 of 62,840 |
+| A service and an indexer paused throughout, and a writer killed | 10 s | 14 s | 1.3 s | 28,680 of 28,680 |
+
+No request got an error. 34 seeds of `FollowedMoveTest` passed. No large bucket was moved, and none on S3.
+
 **Not changed.** The bucket is closed for the whole copy, so the log on objects cannot be read for that long. Copying most of it before the fence would shorten that.

@@ -38,6 +38,24 @@ A first version of its test trusted the simulator's own green just after a resta
 `RollingUpgradeTest` makes 26 restarts in a cluster of 16 processes. On two cores it passed twice: in 512 s from this build to itself under a higher level, and in 699 s, beside a compiler, from a trial pin to a build with
 new parts in `Append` and in the heartbeat. Without their marks, `FormatsTest` named both. The aim was two minutes. The idle cluster alone nearly fills two cores, so the test stretches its timeouts threefold. Two earlier runs without that were stopped for their slowness.
 
+### From the pinned build
+
+Level 4 was pinned in the middle of 0.7.0, so that its last changes had to pass the gates. Both builds have that name, so `status`, `can-stop` and `--version` now show the highest format too.
+The test's second load runs on the pinned build's Java client, and it ends with a [move of the bucket](following-a-move.md), which was refused before the level rose. It took 248 s on four shared cores.
+
+The pin first named one previous release. Pinning level 5 would then have made the test roll this build to itself. So each level names its own commit, and every release raises the level, which also removed the test's made-up release.
+
+| From outside, one run each, 16 or 15 processes on four shared cores | |
+|---|---|
+| The runbook's loop from the pinned build: 7 nodes forward, a switch, those back, all forward, `set format=latest`, a switch. About 1,400 writes and 50 reads a second, over HTTP | All 683,900 writes and 1,937 deletes held, and digests agreed. No request failed, apart from connections that a stopped writer refused, which went to the other. The longest took 0.4 s |
+| One full stop from 0.6.0, then `set format=latest` and a move of the bucket | All 13,760 writes held |
+
+**The simulator** starts seeds from 1,750,000,000 on at the previous level, restarts node after node on this one, and raises the level while the faults go on. Each message is encoded at its connection's level.
+145 seeds passed. With a mark on one old request, three seeds of three failed and named it. Both levels run today's code there, so only the real processes can show that the old code agrees.
+
+**A wrong belief.** A hint was left out only of compact types. CBOR kept it, which no old reader minds. But `IdleTime` relied on the documented rule, and at level 4 replicas would have swept deletions by a record that any writer may store.
+No test saw that; it was found by reading each gated change. CBOR now has a writer for each earlier level.
+
 ## Certificates
 
 A node could call its certificate old whenever it trusts a younger authority. But then any bundle of two authorities is yellow for good. So health compares the nodes with each other. A check that a node does not give up its own authority

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Gates;
+import dev.shardlog.runtime.Levels;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
 import java.io.InputStream;
@@ -115,7 +116,7 @@ final class OldLogTest {
 
         assertThatThrownBy(
                         () -> MemberStore.read(rig.nodes[0].disk(), new Release(Release.FIRST_FORMAT, Gates::levelOf)))
-                .hasMessageContaining("this cluster is at format 4");
+                .hasMessageContaining("this cluster is at format " + Levels.OWN.least());
     }
 
     @Test
