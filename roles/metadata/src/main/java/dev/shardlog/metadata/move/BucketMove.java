@@ -60,6 +60,9 @@ public final class BucketMove {
     /** A node that has not heard of the move may go on storing the metadata's archive. */
     private static final String ARCHIVE = "metadata/";
 
+    private static final String OVERTAKEN =
+            "a later move-bucket has overtaken this one; once that has ended, repeat it with these nodes' files";
+
     private static final int COPIES_AT_ONCE = 8;
     private static final int ATTEMPTS = 10;
     private static final Duration PAUSE = Duration.ofMillis(500);
@@ -104,7 +107,11 @@ public final class BucketMove {
     private record Label(String key, @Nullable String backend, String id) {}
 
     /** The labels that this move has marked, and a state in which they are. */
-    private record Closed(List<Label> labels, ClusterState state) {}
+    private record Closed(List<Label> labels, ClusterState state) {
+        boolean isOvertakenIn(ClusterState later) {
+            return labels.stream().anyMatch(label -> later.versionOf(label.key()) != state.versionOf(label.key()));
+        }
+    }
 
     private final Loop loop;
     private final Network network;
@@ -223,23 +230,35 @@ public final class BucketMove {
 
     private CompletableFuture<Done> move(boolean isOneBucket) {
         return retry(() -> labelsIn(source).thenCompose(this::close))
-                .thenCompose(closed -> fence(closed.labels())
-                        .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed.labels()))
+                .thenCompose(closed -> fence(closed)
+                        .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed))
                         .thenCompose(done -> mark(closed, isOneBucket))
                         .thenCompose(done -> relabel(closed.labels(), closed.state(), isOneBucket))
                         .exceptionally(error -> {
-                            throw Failure.unknown(
-                                    Failure.of(error).getMessage()
-                                            + "\nThe move is unfinished, and nodes use neither bucket. Repeat it, or move to the old bucket to cancel it.");
+                            throw closed.isOvertakenIn(metadata.state())
+                                    ? Failure.conflict(OVERTAKEN)
+                                    : Failure.unknown(
+                                            Failure.of(error).getMessage()
+                                                    + "\nThe move is unfinished, and nodes use neither bucket. Repeat it, or move to the old bucket to cancel it.");
                         }));
     }
 
-    private CompletableFuture<Done> copyAll(List<Label> labels) {
+    /** Once another move has ended, a fence or an audit would meet the incarnations that are in use. */
+    private CompletableFuture<ClusterState> syncUnlessOvertaken(Closed closed) {
+        return metadata.sync().thenApply(state -> {
+            if (closed.isOvertakenIn(state)) {
+                throw Failure.conflict(OVERTAKEN);
+            }
+            return state;
+        });
+    }
+
+    private CompletableFuture<Done> copyAll(Closed closed) {
         return retry(() -> metadata.sync()
                         .thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
                 .thenCompose(copy()::copyAll)
                 .thenCompose(done -> copy().copyListed(BucketMove::isStillWritten))
-                .thenCompose(done -> complete(labels, ATTEMPTS))
+                .thenCompose(done -> complete(closed, ATTEMPTS))
                 // A lifecycle rule may cover the copies, and spare the small objects of the first trial.
                 .thenCompose(done -> copy().tryTarget());
     }
@@ -249,23 +268,25 @@ public final class BucketMove {
     }
 
     /** Only a listing leads to a pack or a window, and any listing may lack it. */
-    private CompletableFuture<Done> complete(List<Label> labels, int attempts) {
-        return retry(() -> metadata.sync().thenCompose(state -> audit(labels))).thenCompose(lacking -> {
-            if (lacking.isEmpty()) {
-                return Done.now();
-            }
-            if (attempts == 0 && acceptsLoss) {
-                return retry(metadata::sync).thenCompose(this::commitReplicas);
-            }
-            if (attempts == 0) {
-                throw Failure.unknown(
-                        "the copy lacks part of " + lacking.size() + " segments, the first in " + lacking.getFirst()
-                                + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
-            }
-            return loop.sleep(PAUSE)
-                    .thenCompose(done -> copy().pass(BucketMove::isStillWritten))
-                    .thenCompose(done -> complete(labels, attempts - 1));
-        });
+    private CompletableFuture<Done> complete(Closed closed, int attempts) {
+        return retry(() -> syncUnlessOvertaken(closed).thenCompose(state -> audit(closed.labels())))
+                .thenCompose(lacking -> {
+                    if (lacking.isEmpty()) {
+                        return Done.now();
+                    }
+                    if (attempts == 0 && acceptsLoss) {
+                        return retry(metadata::sync).thenCompose(this::commitReplicas);
+                    }
+                    if (attempts == 0) {
+                        throw Failure.unknown(
+                                "the copy lacks part of " + lacking.size() + " segments, the first in "
+                                        + lacking.getFirst()
+                                        + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
+                    }
+                    return loop.sleep(PAUSE)
+                            .thenCompose(done -> copy().pass(BucketMove::isStillWritten))
+                            .thenCompose(done -> complete(closed, attempts - 1));
+                });
     }
 
     /** An indexer that crashed before its next snapshot could not replay the lost part. */
@@ -369,10 +390,10 @@ public final class BucketMove {
     }
 
     /** The state is at least as new as the commit that closed the bucket, so any other incarnation knows of that. */
-    private CompletableFuture<?> fence(List<Label> labels) {
-        return Futures.all(labels.stream()
+    private CompletableFuture<?> fence(Closed closed) {
+        return Futures.all(closed.labels().stream()
                 .flatMap(label -> Stream.ofNullable(label.backend()))
-                .map(backend -> retry(() -> metadata.sync().thenCompose(state -> fence(state, backend)))
+                .map(backend -> retry(() -> syncUnlessOvertaken(closed).thenCompose(state -> fence(state, backend)))
                         .thenCompose(
                                 new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE)::copyAll))
                 .toList());

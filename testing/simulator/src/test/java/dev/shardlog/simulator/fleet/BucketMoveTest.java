@@ -70,6 +70,11 @@ public class BucketMoveTest {
     }
 
     private CompletableFuture<Done> move(SimBucket source, SimBucket target, boolean acceptsLoss) {
+        return move(operator, source, target, acceptsLoss);
+    }
+
+    private static CompletableFuture<Done> move(
+            SimCluster.Running operator, SimBucket source, SimBucket target, boolean acceptsLoss) {
         return new BucketMove(
                         operator.node(),
                         operator.node().network(),
@@ -186,6 +191,29 @@ public class BucketMoveTest {
             assertThat(wasLeft(chosen)).isFalse();
         }
         assertThat(wasLeft(old)).isTrue();
+    }
+
+    @Test
+    void aMoveThatWasOvertakenSaysSoAndStoresNoEndsInTheBucketInUse() {
+        scene.call(0).await();
+        SimCluster.Running slow = scene.cluster.attach("slow-mover");
+        SimBucket.Rule held = fresh.hold(
+                call -> call.node().equals("slow-mover") && call.key().startsWith("log/"));
+        CompletableFuture<Done> overtaken = move(slow, old, fresh, false);
+        scene.until("it copies", () -> held.hits() > 0);
+        scene.world.await(moveTo(fresh));
+        restartOnTheNewBucket();
+        scene.runMillis(3000);
+        scene.cluster.awaitGreen();
+        scene.call(0).await();
+        List<String> ends = List.copyOf(fresh.keys("copied/"));
+
+        held.lift();
+
+        assertThatThrownBy(() -> scene.world.await(overtaken))
+                .hasMessageContaining("overtaken")
+                .hasMessageNotContaining("neither bucket");
+        assertThat(fresh.keys("copied/")).containsExactlyElementsOf(ends);
     }
 
     private static boolean endsWithLeaving(Collection<String> marks) {
