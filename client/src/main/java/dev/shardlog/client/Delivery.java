@@ -135,7 +135,7 @@ final class Delivery {
     }
 
     private CompletableFuture<Done> deliver(ProducerId producer, Layout present) {
-        if (!isChecked(producer)) {
+        if (!mayBeReused() || request.isNamed() || !producer.equals(request.producer())) {
             return deliver(producer, present, Map.of());
         }
         BitSet own = new BitSet();
@@ -216,22 +216,8 @@ final class Delivery {
                             .thenCompose(moved ->
                                     moved.values().stream().anyMatch(last -> last.sequence() >= request.sequence())
                                             ? deliverRest(successor)
-                                            : sendRest(producer, layout, missing));
+                                            : send(producer, layout, missing));
         });
-    }
-
-    /** They may be of an earlier layout, whose shards this very request's check has barred. */
-    private CompletableFuture<Done> sendRest(ProducerId producer, Layout layout, List<Part> missing) {
-        if (isChecked(producer)) {
-            BitSet rest = new BitSet();
-            missing.forEach(part -> rest.set(part.shard));
-            router.sequences.admitRest(request, rest);
-        }
-        return send(producer, layout, missing);
-    }
-
-    private boolean isChecked(ProducerId producer) {
-        return mayBeReused() && !request.isNamed() && producer.equals(request.producer());
     }
 
     private CompletableFuture<Map<Integer, Last>> inquire(ProducerId producer) {

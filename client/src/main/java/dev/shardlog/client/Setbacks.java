@@ -26,8 +26,7 @@ final class Setbacks {
                         .as(PACED);
             case HELD ->
                 Failure.retryable(
-                        name
-                                + " waits for the metadata to store a new index, a deletion or a change of aliases, or has heard of other content under this sequence");
+                        name + " waits for the metadata to store a new index, a deletion or a change of aliases");
             case MOVED -> Failure.retryable(name + " is changing writer");
             default -> Failure.retryable(name + " is delayed");
         };
