@@ -34,6 +34,12 @@ def old_key_gets_500_with_one_token(events):
     events[:] = [e for e in events if not (e["kind"] == "act" and e["line"].startswith("revoked"))]
 
 
+def old_key_gets_500_long_after_a_revocation(events):
+    an_old_key(events)
+    for act in (e for e in events if e["kind"] == "act" and e["line"].startswith("revoked")):
+        act.update(t0=act["t0"] - 400, t1=act["t1"] - 400)
+
+
 def old_key_gets_500_too_late(events):
     an_old_key(events, later=400)
 
@@ -71,6 +77,7 @@ EXPECTED = {
     switch_queues_writes: "a switch's p99",
     keyed_write_is_refused_late: "an answer when the hold ends",
     old_key_gets_500_with_one_token: "true answers",
+    old_key_gets_500_long_after_a_revocation: "true answers",
     old_key_gets_500_too_late: "true answers",
     old_key_is_logged_after_its_500: "exactly once",
     mirror_is_further_behind: "a mirror's lag is true",

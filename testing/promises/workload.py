@@ -165,8 +165,8 @@ class Workload(Clients):
 
     def write_everywhere(self, node, timed=True):
         """Sends one gateway a write for each shard, again and again for up to 10 s."""
-        op = self.new_append(self.producer(node), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
         began = now()
+        op = self.new_append(self.producer(node), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
         while (tried := self.try_append(op, node))["status"] in TRANSIENT and now() < began + 10:
             time.sleep(0.03)
         if timed:

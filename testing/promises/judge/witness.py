@@ -208,7 +208,12 @@ class Witness:
             and not tried["previous"]
             and tried["t0"] < self.upgraded_at + KEY_LIFETIME
             and any(earlier["previous"] and earlier["status"] != NOT_SENT for earlier in request["tries"])
-            and any(act["line"].startswith("revoked") and act["t0"] < tried["t1"] for act in self.events["act"])
+            and any(
+                act["line"].startswith("revoked")
+                and act["t0"] < tried["t1"]
+                and (act["t1"] or inf) > request["tries"][0]["t0"] - KEY_LIFETIME
+                for act in self.events["act"]
+            )
         )
         self.counts["keys from before the upgrade that got a 500"] += bool(refused)
         return refused
