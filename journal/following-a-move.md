@@ -22,7 +22,7 @@ Three things that a restart had hidden:
 - A node that still trusts the old bucket can hear of a snapshot in the new one, and would have called it lost. An absent object now counts only if the label is still the one that the node has found.
 - A repeat of the command, with files that name the new bucket already, counted as a cancellation, and closed the bucket for some seconds. It now fences nobody unless a move is unfinished.
 
-Two more came out of a run on real processes. A node read the new keys before it took the new bucket, and sent them to the old one. And a writer or broker would have stayed yellow after a move to a bucket
+A run on real processes showed that a node read the new keys before it took the new bucket, and sent them to the old one. Reading that code showed that a writer or broker would have stayed yellow after a move to a bucket
 without keys, since adding or removing them needed a restart in every role. `KeyringTest` has both.
 
 **Measured** between two MinIO servers, with 13 processes on four shared cores and about 600 writes a second over HTTP, once each. Afterwards the old server was killed and both indexers emptied.
