@@ -11,6 +11,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
@@ -157,7 +158,10 @@ public final class BucketMove {
     /** Completes once the target is the cluster's bucket, which it may be already. */
     public CompletableFuture<Done> run() {
         return retry(metadata::sync)
-                .thenAccept(BucketMove::requireFollowers)
+                .thenAccept(state -> {
+                    requireFollowers(state);
+                    requireNotTheMirror(state);
+                })
                 .thenCompose(done -> copy().tryTarget())
                 .thenCompose(done -> retry(() -> labelsIn(source)))
                 .thenCompose(labels -> labels.isEmpty()
@@ -172,6 +176,15 @@ public final class BucketMove {
         ClusterState state = metadata.state();
         return !BucketRecord.wasLeft(state, target.addresses())
                 && labels.stream().noneMatch(label -> idIn(state, label.key()).startsWith(MOVING));
+    }
+
+    private void requireNotTheMirror(ClusterState state) {
+        if (Mirror.of(state)
+                .filter(mirror -> !Collections.disjoint(mirror.addresses(), target.addresses()))
+                .isPresent()) {
+            throw Failure.conflict(
+                    "nothing was moved, because the new bucket holds the mirror; turn that off first, or move it");
+        }
     }
 
     /** A node of an earlier level would stay on the old bucket. */

@@ -15,6 +15,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.backends.BucketRecord;
@@ -431,14 +432,32 @@ public class BucketMoveTest {
         assertThat(scene.verify()).isEqualTo(2);
     }
 
+    private record Named(Bucket bucket, List<String> addresses) implements BucketMove.Folders {
+        @Override
+        public Bucket of(@Nullable String backend) {
+            return bucket;
+        }
+    }
+
+    @Test
+    void aMoveIntoTheMirrorsBucketIsRefused() {
+        Mirror.Tried mirror = new Mirror.Tried(new Mirror("folder", "second", List.of("second")), new byte[0]);
+        scene.world.await(scene.clients.commit(Mirror.turnOn(scene.cluster.state(), mirror)));
+        BucketMove move = new BucketMove(
+                operator.node(),
+                operator.node().network(),
+                operator.metadata(),
+                new Named(old.view(operator.node()), List.of("first")),
+                new Named(fresh.view(operator.node()), List.of("second")),
+                FORMATS,
+                false);
+
+        assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("holds the mirror");
+        assertThat(fresh.objects()).isEmpty();
+    }
+
     @Test
     void theMetadataKnowsABucketThatWasLeftUntilTheClusterReturns() {
-        record Named(Bucket bucket, List<String> addresses) implements BucketMove.Folders {
-            @Override
-            public Bucket of(@Nullable String backend) {
-                return bucket;
-            }
-        }
         Named first = new Named(old.view(operator.node()), List.of("first"));
         Named second = new Named(fresh.view(operator.node()), List.of("second"));
         scene.call(0).await();
