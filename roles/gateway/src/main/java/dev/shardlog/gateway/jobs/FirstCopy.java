@@ -92,7 +92,7 @@ final class FirstCopy {
                 .filter(base -> !failedBases.contains(base))
                 .toList();
         try {
-            return new Origins(state, sound).of(shards, run.order.stops());
+            return new Origins(state, sound).of(shards, run.order);
         } catch (Failure none) {
             if (failedBases.forgetUnreadable(Bases.of(state).all())) {
                 return origins(state, shards);

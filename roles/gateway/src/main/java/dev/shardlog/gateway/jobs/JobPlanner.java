@@ -159,7 +159,7 @@ final class JobPlanner {
             throw outsideRetention(state, "cleanup has passed it");
         }
         try {
-            var _ = origins.of(state.shardNumbers(), stops);
+            var _ = origins.of(state.shardNumbers(), stops, atMicros);
         } catch (Failure lacking) {
             throw outsideRetention(state, lacking.getMessage());
         }
@@ -283,7 +283,7 @@ final class JobPlanner {
         Map<String, byte[]> writes = new TreeMap<>();
         long[] needed = new long[order.stops().length];
         Origins origins = Origins.withSnapshots(state, around.metadata().nowMicros());
-        for (Origins.Origin origin : origins.of(state.shardNumbers(), order.stops())) {
+        for (Origins.Origin origin : origins.of(state.shardNumbers(), order)) {
             origin.stops().keySet().forEach(shard -> needed[shard] = origin.positionOf(shard));
             if (origin.base() != null) {
                 origin.base().pin(state, expected, writes);

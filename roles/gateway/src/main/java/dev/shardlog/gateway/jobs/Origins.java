@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.IdleTimes;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,13 +62,22 @@ final class Origins {
                 && basesOf(shard).noneMatch(base -> base.positionOf(shard) >= stop && base.pinnedMicros() <= atMicros);
     }
 
+    List<Origin> of(Collection<Integer> shards, Job.Order order) {
+        return of(shards, order.stops(), order.alias() == null ? order.atMicros() : Long.MAX_VALUE);
+    }
+
     /** The shards in groups that share an origin. Fails as invalid if some shard has none. */
-    List<Origin> of(Collection<Integer> shards, long[] stops) {
+    List<Origin> of(Collection<Integer> shards, long[] stops, long atMicros) {
         Map<String, Origin> groups = new TreeMap<>();
         for (int shard : shards) {
             long head = state.shard(shard).chain().head();
-            Base nearest = basesOf(shard)
+            List<Base> usable = basesOf(shard)
                     .filter(base -> base.positionOf(shard) >= head && base.positionOf(shard) <= stops[shard])
+                    .toList();
+            List<Base> unswept = usable.stream()
+                    .filter(base -> !mayLackDeletions(base, shard, stops[shard], atMicros))
+                    .toList();
+            Base nearest = (unswept.isEmpty() && head > 0 ? usable.stream().limit(1) : unswept.stream())
                     .reduce((older, newer) -> newer.positionOf(shard) >= older.positionOf(shard) ? newer : older)
                     .orElse(null);
             if (nearest == null && head > 0) {
@@ -80,6 +90,20 @@ final class Origins {
                     .put(shard, stops[shard]);
         }
         return List.copyOf(groups.values());
+    }
+
+    /**
+     * An idle shard forgets its deletions with no change of position, so a base from after an instant may lack some that were
+     * remembered then. Only a snapshot has the writes of a gap, and they matter more.
+     */
+    private boolean mayLackDeletions(Base base, int shard, long stop, long atMicros) {
+        return base.positionOf(shard) == stop
+                && base.pinnedMicros() > atMicros
+                && state.shard(shard).chain().gaps().isEmpty()
+                && IdleTimes.of(state, shard)
+                        .filter(idle ->
+                                idle.position() > stop || (idle.position() == stop && idle.forgottenMicros() != 0))
+                        .isPresent();
     }
 
     private Stream<Base> basesOf(int shard) {

@@ -87,6 +87,18 @@ class CarriedVersionsTest {
     }
 
     @Test
+    void alsoIfTheShardsHaveSinceForgottenThemWhileIdle() {
+        writeAll("");
+        String at = scene.now();
+        scene.world.runFor(Duration.ofMinutes(25));
+
+        scene.ask("PUT /_log/jobs/copy", JobScene.restoring("v1", at));
+
+        scene.awaitDone("copy");
+        assertAllAreRemembered("copy", "");
+    }
+
+    @Test
     void anExportHasDeletionsOnlyIfItIsAsked() {
         writeAll("");
 
