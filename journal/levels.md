@@ -47,7 +47,8 @@ The pin first named one previous release. Pinning level 5 would then have made t
 
 | From outside, one run each, 16 or 15 processes on four shared cores | |
 |---|---|
-| The runbook's loop from the pinned build: 7 nodes forward, a switch, those back, all forward, `set format=latest`, a switch. About 1,400 writes and 50 reads a second, over HTTP | All 683,900 writes and 1,937 deletes held, and digests agreed. No request failed, apart from connections that a stopped writer refused, which went to the other. The longest took 0.4 s |
+| The runbook's loop from the pinned build: 7 nodes forward, a switch, those back, all forward, `set format=latest`, a switch. About 1,300 writes and 50 reads a second, over HTTP | All 683,900 writes and 1,937 deletes held, and digests agreed. No request failed, apart from connections that a stopped writer refused, which went to the other. The longest took 0.4 s |
+| The same, on the code that level 5 was pinned at, with about 2,800 writes a second | All 1,274,700 writes and 1,814 deletes held. The longest request took 0.5 s |
 | One full stop from 0.6.0, then `set format=latest` and a move of the bucket | All 13,760 writes held |
 
 **The simulator** starts seeds from 1,750,000,000 on at the previous level, restarts node after node on this one, and raises the level while the faults go on. Each message is encoded at its connection's level.
