@@ -245,3 +245,34 @@ These ran in this order on one machine, with trained profiles and with no older 
 | `storefront-half.json` | 8 | 222, 220 | **32** | **51** | 758 | **73** | 0 | 19.2 |
 
 The worst run's burst lasted into its first switch, where its queries failed. Between bursts acknowledgements still take about 30 ms or more, so **a steady disk alone would not meet 25.** `shop-day.json` misses its query and visibility limits in its first 5 s.
+
+## The release's figures
+
+[The manual](../docs/performance.md) has every run's result. These are the things that it leaves out. Four machines were used, and the hosts of two were busy at times.
+
+- **The write path missed its aim.** At 400,000 writes a second, three writers' loops still take 2.1 to 2.2 cores, or 70% each, as in 0.6.0. The two cores that were saved are brokers', members' and compilers', and profiles account for some of that.
+  0.6.0 collapsed twice on a host that took 5 to 9% of the machine, and this build did not; its runs lost less, though.
+- **Objects got slower at that rate.** With no switch the worst shard has 343 to 363 ms, where 0.6.0 has 270. It makes 55 PUTs a second over the run, against 103 to 138, and compressing takes 0.5 to 0.6 cores. Which of them costs the wait was not traced.
+- **The first version acknowledges sooner on brokers:** a p99 of 24 to 30 ms against 55 to 75. Most periods of 5 s have 20 to 50, and in two runs one or two periods had about 100. We suspect the disk's bursts, and did not sample it.
+- **The overload scenarios had only run on four cores, and most fail on 32.** A zone's return fills the machine with catching up and compiling (21 cores of indexers). `query-overload.json` then offers 28,000 searches a second, and the generator's lateness reached 43 ms, so it is near its own limit too.
+  In `cold-indexer.json`, faster loans took 11 and 16 s for 1.6 and 1.2 GB, and the copy still needed 82 s.
+- **`three-failures.json` had not been run since 0.5.0,** and hid [hang-1614](bugs/hang-1614.md).
+
+### The bill
+
+Earlier runs had crossings of 1.3 to 1.6. They were overloaded, counted queries, and were too large for the checker to read afterwards, so they billed its reads. `bill-defaults.json` has none of these, and 0.36.
+With 3,125 queries a second, and on objects from the start, one run had 0.91, an acknowledgement p99 of 199 ms and prices in 110. Queries were $771 of its $3,156.
+
+| At 50,000 writes a second | `switch --dry-run` | Measured |
+|---|---|---|
+| On brokers, $ | 8,071; 8,617; 7,725 | 7,274; 7,185; 7,236 |
+| On objects, $ | 2,327; 2,370; 2,301 | 2,623; 2,574; 2,585 |
+| The median wait on objects, ms | 139; 92; 73 | 117; 119; 120 |
+
+On brokers they differ by storage. The dry run knows that a lone bundled store never replaces the brokers' copies, while `bench` prices a real bucket. On objects it expects about 12% fewer dollars of requests; it leaves out indexers' snapshots.
+The manual's extrapolation takes eight times the bytes, the same 145 PUTs a second, and 36 more for rewriting. The full size made 362, so that is its weakest step.
+
+### Costs for sizing
+
+At [the full size](where-the-time-goes.md), 48 copies took 25,000 writes a second each on 59 cores, loops included. A search cost a partition 0.75 ms, and gateways took 23 cores for 25,000 queries. With one partition they took 1.5 for 3,125.
+In `whole-database.json`, writers took 1.7 cores without their gateways, and brokers 0.9 to 1.1. In `log-path.json` they took 3.6 to 3.9, and 1.6.
