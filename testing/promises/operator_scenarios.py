@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import subprocess
+from functools import partial
 
 import faults
 from clients import KEYS
@@ -13,7 +14,7 @@ from log_scenarios import write_through
 from machines import SUBNET
 from outage_scenarios import NOTICE_S, expect_service
 from recorder import History, now
-from scenarios import await_departure, order, order_removal, previous_release, rounds
+from scenarios import await_departure, order, order_loss, order_removal, previous_release, rounds
 from workload import Workload
 
 FEW_S = 5  # The runbook's "a few seconds".
@@ -138,6 +139,12 @@ def roll_upgrade(trial):
     trial.finish(cleanup=False)
 
 
+def give_up_if_asked(trial, node, health):
+    """One of three members that restarts while another is dead waits, until an operator declares that one lost."""
+    if not node.running and f"an answer from {node.ip}:{PORT}, or an operator's word" in str(health):
+        order_loss(trial, node)
+
+
 def seats(trial):
     """Metadata members are added and removed under faults, with no restart: a swap, five, and three again."""
     rng, cluster = trial.random, trial.boot(retention=3600, disks=True)
@@ -157,7 +164,7 @@ def seats(trial):
                 order_removal(trial, node)
                 with rng.choice(OUTAGES)(trial, rng.choice([n for n in cluster.of("metadata") if n not in leaving])):
                     trial.rest(1, 3)
-                await_departure(trial, node)
+                await_departure(trial, node, partial(give_up_if_asked, trial, node))
         trial.await_green("after the change of members")
     with trial.fault("power loss: every member"):
         cluster.cut_power(*cluster.of("metadata"))

@@ -161,9 +161,10 @@ def order_loss(trial, node):
     order(trial, "POST", f"/_cluster/nodes/{node}/_declare_lost", line=f"declared {node} lost")
 
 
-def await_departure(trial, node):
+def await_departure(trial, node, on_health=lambda health: None):
     def obstacle():
         status = trial.api.attempt("GET", "/_cluster/status")["body"]
+        on_health(status.get("health"))
         return any(listed["name"] == node.name for listed in status.get("nodes", [{"name": node.name}])) and (
             status.get("health") or "no answer"
         )
