@@ -276,3 +276,19 @@ The manual's extrapolation takes eight times the bytes, the same 145 PUTs a seco
 
 At [the full size](where-the-time-goes.md), 48 copies took 25,000 writes a second each on 59 cores, loops included. A search cost a partition 0.75 ms, and gateways took 23 cores for 25,000 queries. With one partition they took 1.5 for 3,125.
 In `whole-database.json`, writers took 1.7 cores without their gateways, and brokers 0.9 to 1.1. In `log-path.json` they took 3.6 to 3.9, and 1.6.
+
+### The cores at 8ce7bfe9
+
+| `storefront-half.json`, three runs in turn | 0.6.0, overloaded | Now | Budget |
+|---|---|---|---|
+| Search workers | 4.7 to 5.4 | 3.9 to 4.1 | 2.0 |
+| Applying | 3.5 | 2.2 | 1.6 |
+| Gateways | 2.4 to 2.6 | 1.7 to 1.8 on writers | 0.9 |
+| Writers' loops | 1.8 to 2.0 | 1.7 | 1.0 |
+| Indexers' loops | 1.3 to 1.4 | 1.8 | 0.7 |
+| Inverting and merging | 2.0 to 2.1 | 1.4 | 1.6 |
+| Object logs and the store | 1.6 to 1.8 | 1.1 to 1.4 | 1.3 |
+| Brokers; the metadata | 1.3; 0.8 | 1.1; 0.9 | 0.8; 0.3 |
+| **All nodes** | **23.4** | **17.4 to 18.3** | **12** |
+
+Only inverting and the object logs reach their rows. In the worst run, brokers' writes waited and the metadata's leader twice called its disk slow, so the shared disk is still the likely cause of the tail.
