@@ -223,6 +223,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
 | [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
 | [A check of the write path of 0.7.0](check-of-the-write-path-0.7.md) | Elections, power losses, an upgrade and switches on real processes: nothing lost, and some late answers on full cores |
+| [The last check of the promises of 0.7.0](last-check-of-the-promises-0.7.md) | Recorded runs under faults: each promise held, or not checked, with its waits |
 | [The table of keys](value-keys.md) | The metadata's keys are declared once and pinned; their types and old data stay where they were |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
