@@ -224,6 +224,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
 | [A check of the write path of 0.7.0](check-of-the-write-path-0.7.md) | Elections, power losses, an upgrade and switches on real processes: nothing lost, and some late answers on full cores |
 | [The last check of the promises of 0.7.0](last-check-of-the-promises-0.7.md) | Recorded runs under faults: each promise held, or not checked, with its waits |
+| [The last check of the cases](last-check-of-cases-0.7.md) | 293 cases of old bugs and faults, and an upgrade from 0.6.0 with restores |
 | [The table of keys](value-keys.md) | The metadata's keys are declared once and pinned; their types and old data stay where they were |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 

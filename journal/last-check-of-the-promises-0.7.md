@@ -66,7 +66,7 @@ Without a fault, `backlogs` once had writes wait 2.4 s, with timely 503s, and th
 |---|---|---|
 | `power` 1532 at 600e65ad7, with the full load, and all nodes starting at once | 7 answers were late, by up to 0.8 s. The cores were 100% busy, and nodes queued for them 3.5 times as long as they ran. [The last check](check-of-the-write-path-0.7.md) saw the same | The set-up. With a lighter load and starts in turn, five power losses gave 2.02 s at worst, within the recorder's 0.2 s. Both were changed at once, and starts in turn are gentler than a real return of power |
 | `roll-upgrade` 1640 at 600e65ad7 | `format=latest` got 200 while a node was old | The tester: both builds had level 4. It passed on level 5 |
-| `seats` 1642 at 102607390 | It killed one of three members to remove it, and at once restarted another. The metadata then had no majority for 90 s, although a spare ran. Health asked for an operator's word | The scenario: [that wait](../docs/concepts.md#when-the-cluster-waits) is documented. It now gives that word if health asks for it, and the member left 1.3 s later. Nobody else has checked that change |
+| `seats` 1642 at 102607390 | It killed one of three members to remove it, and at once restarted another. The metadata then had no majority for 90 s, although a spare ran. Health asked for an operator's word | The scenario: [that wait](../docs/concepts.md#when-the-cluster-waits) is documented. It now gives that word if health asks for it, and the member left 1.3 s later. A second model read that change, and found the judge as strict |
 
 One run of `cut-writers` was stopped as it began, to make room. The earlier runs were 32 in all, besides that one.
 

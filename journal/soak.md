@@ -43,6 +43,21 @@ For that lateness (seed 104, one run each, p99), two guesses were wrong before t
 The soak restarts processes too often to show a leak. So a cluster on three machines (17347bb) took 12 million writes and 795 switches
 in 40 minutes with no fault. From the 24th minute to just after the end, no node's live heap grew by more than 3 MB, and threads and open files stayed level.
 
+## An hour of switches on 0.7.0
+
+At be6eeade, `soak.json` ran with the retail catalog, a fifth of its rates, no faults, and a switch every 30 s: 119 in all. Its 19 processes had three cores of a busy machine. Every promise was kept, for 3.7 million writes.
+The longest write took 3.8 s, 0.08% of the queries were refused, and shards moved 214 times with no order. The progress lines show failed queries only in the first 30 s. A histogram of each live heap was taken every four minutes, which pauses the node.
+
+| Live heap, MB | Minute 3 | 31 | 59 | Why |
+|---|---|---|---|---|
+| Object logs | 28 to 32 | 270 to 272 | 271 to 274 | The cache of recent objects, until it was full |
+| Indexers | 49 to 58 | 67 to 70 | 79 to 82 | **Still rising.** The facets' dictionary went from 12,000 terms to over 53,000, and is bounded by its share. That explains a quarter of the second half's growth. The rest is arrays of bytes and longs, probably cached postings and rows, and was not traced |
+| Stores | 19 to 23 | 21 to 28 | 25 to 27 | Arrays of bytes, which rise and fall |
+| Writers; brokers; members; coordinators | 88; 17; 15; 14 | 89; 18; 16; 14 | 90; 18; 16; 14 | Level, to within 2.5 MB |
+
+The threads and open files of one node of each large role stayed level. An earlier run of 35 minutes showed two more things. The object cache did not count its entries' own cost, which matters for an idle cluster's tiny objects; it now does.
+And the S3 client keeps each GET's cancelled timer for 20 minutes, which levelled off at 1 MB. That run's generator was late, since other work took its cores. A first try at the full rates overloaded the three cores, and was stopped.
+
 ## An hour at 90% CPU
 
 A busy machine must not be taken for a dead one. On da75f67, the soak's 19 processes took 90,000 writes and 200 queries a second for 61
