@@ -161,7 +161,8 @@ class AnalysisDifferentialTest {
                     .append(document)
                     .append('\n');
         }
-        twins.send("POST", "/analysed/_bulk?refresh=true", bulk.toString());
+        // OpenSearch's own default. On busy cores, so many cold analysers can take longer than our 8 s.
+        twins.send("POST", "/analysed/_bulk?refresh=true&timeout=60s", bulk.toString());
         for (int i = 0; i < SearchDifferentialTest.SEARCHES; i++) {
             var query = query(random.nextInt(4) == 0 ? "same_graph" : any(fields));
             twins.search("/analysed/_search", object("query", query, "_source", false, "track_total_hits", true));

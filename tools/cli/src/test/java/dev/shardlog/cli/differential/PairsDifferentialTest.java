@@ -100,7 +100,7 @@ class PairsDifferentialTest {
         }
         assertThat(List.of(
                         twins.theirs.succeed("POST", "/pairs/_bulk?refresh", whole.toString()),
-                        twins.ours.succeed("POST", "/pairs/_bulk?refresh", inSteps.toString())))
+                        twins.ours.succeed("POST", "/pairs/_bulk?refresh&timeout=60s", inSteps.toString())))
                 .noneMatch(answer -> answer.get("errors").booleanValue());
     }
 
