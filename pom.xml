@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.shardlog</groupId>
   <artifactId>shardlog-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>A search database whose write-ahead log moves between brokers and object storage under load.</description>
   <licenses>

@@ -11,7 +11,7 @@ x-mounts:
   - &secrets secrets:/etc/shardlog/secrets:ro
 
 x-container: &container
-  image: shardlog:0.7.0
+  image: shardlog:0.8.0
   read_only: true
   # Netty and zstd unpack their native libraries there.
   tmpfs: ["/tmp:exec"]

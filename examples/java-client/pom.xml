@@ -23,7 +23,7 @@
     <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

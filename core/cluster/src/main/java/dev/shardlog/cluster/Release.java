@@ -18,11 +18,14 @@ public record Release(int format, ToIntFunction<Command> levelOf) {
     /** That of all that releases up to 0.4.0 stored. */
     public static final int FIRST_FORMAT = 1;
 
+    private static final int LEVEL_WITHOUT_NEW_RULES = 5;
+
     public static final Release CURRENT = new Release(Levels.OWN.highest(), Gates::levelOf);
 
     /** The {@link LogRecord#rules} that writers log under at a level. Later rules come with a later level. */
     public static int rulesAt(int level) {
-        return Math.min(LogRecord.LATEST_RULES, LogRecord.ONE_SPELLING_RULES + level - FIRST_FORMAT);
+        int levelsWithNewRules = level - FIRST_FORMAT - (level >= LEVEL_WITHOUT_NEW_RULES ? 1 : 0);
+        return Math.min(LogRecord.LATEST_RULES, LogRecord.ONE_SPELLING_RULES + levelsWithNewRules);
     }
 
     /** Stops a node that meets a cluster whose records it may misread. */

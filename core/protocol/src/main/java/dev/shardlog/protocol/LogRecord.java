@@ -45,7 +45,7 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     public static final int HEAP_BOUND_FIELDS_RULES = 6;
 
     /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
-    public static final int LATEST_RULES = 6;
+    public static final int LATEST_RULES = 7;
 
     /** A record under the latest rules. */
     public LogRecord(long position, long timestamp, Write write) {
