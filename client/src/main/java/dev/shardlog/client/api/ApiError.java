@@ -8,6 +8,16 @@ import tools.jackson.databind.JsonNode;
 
 /** An error in OpenSearch's shape, and the only place where a {@link Failure} becomes a status or the reverse. */
 public record ApiError(Detail error, int status) {
+    /** The {@link Failure#label} of an error answer that the cluster did not word. */
+    public static final String FOREIGN = "foreign_answer";
+
+    /**
+     * As in OpenSearch, some error answers have no error: those about a missing document, scroll or template, a write by query,
+     * and health. Each is empty or has one of these members.
+     */
+    private static final List<String> OTHER_SHAPES =
+            List.of("_index", "_id", "found", "num_freed", "took", "failures", "index_templates", "timed_out");
+
     private static final int KEPT_AT_EACH_END = 1000;
 
     /** What went wrong. OpenSearch's clients look for {@code root_cause}, so it repeats the type and the reason. */
@@ -52,17 +62,52 @@ public record ApiError(Detail error, int status) {
         };
     }
 
-    /** Reads an error answer, which may come from a proxy and not be JSON at all. */
-    static Failure failureOf(int status, byte[] body) {
-        JsonNode error;
-        try {
-            error = ApiJson.MAPPER.readTree(body).path("error");
-        } catch (JacksonException notJson) {
-            error = ApiJson.MAPPER.missingNode();
+    /**
+     * Reads an error answer. One that the cluster did not word, as from a proxy, says nothing about a document, an index or the
+     * request, so it never gets a kind from which a caller would conclude that.
+     *
+     * @param hasBody false for the answer to a {@code HEAD}, which has to be believed
+     */
+    static Failure failureOf(int status, byte[] body, boolean hasBody) {
+        JsonNode answer = parse(body);
+        if (hasBody && !isTheClusters(answer)) {
+            Failure.Kind kind = switch (status) {
+                case 401, 403, 413, 429 -> kindOf(status, "");
+                default -> status < 500 ? Failure.Kind.INTERNAL : Failure.Kind.UNKNOWN;
+            };
+            return new Failure(
+                            kind, "HTTP status " + status + ", from a proxy or another server that is not the cluster")
+                    .as(FOREIGN);
         }
-        String type = error.path("type").asString("");
-        boolean overtaken = type.equals(Failure.OVERTAKEN);
-        Failure.Kind kind = switch (status) {
+        String type = answer.at("/error/type").asString("");
+        JsonNode reason = answer.at("/error/reason");
+        return new Failure(kindOf(status, type), reason.isString() ? reason.stringValue() : "HTTP status " + status)
+                .as(type.equals(Failure.OVERTAKEN) || type.equals("resource_already_exists_exception") ? type : "");
+    }
+
+    /** Whether a load balancer says by this answer that it reaches no node. */
+    static boolean isFromEmptyBalancer(int status, byte[] body) {
+        return status >= 502 && status <= 504 && !isTheClusters(parse(body));
+    }
+
+    private static JsonNode parse(byte[] body) {
+        try {
+            return ApiJson.MAPPER.readTree(body);
+        } catch (JacksonException notJson) {
+            return ApiJson.MAPPER.missingNode();
+        }
+    }
+
+    private static boolean isTheClusters(JsonNode answer) {
+        return answer.isObject()
+                && (answer.isEmpty()
+                        || answer.at("/error/type").isString()
+                        || answer.path("error").asString("").startsWith("alias")
+                        || OTHER_SHAPES.stream().anyMatch(answer::has));
+    }
+
+    private static Failure.Kind kindOf(int status, String type) {
+        return switch (status) {
             case 401, 403 -> Failure.Kind.DENIED;
             case 404 -> Failure.Kind.NOT_FOUND;
             case 409 -> Failure.Kind.CONFLICT;
@@ -73,12 +118,9 @@ public record ApiError(Detail error, int status) {
                 if (status < 500) {
                     yield Failure.Kind.INVALID;
                 }
-                boolean refused = overtaken || type.equals("unavailable_exception");
+                boolean refused = type.equals(Failure.OVERTAKEN) || type.equals("unavailable_exception");
                 yield refused ? Failure.Kind.RETRYABLE : Failure.Kind.UNKNOWN;
             }
         };
-        JsonNode reason = error.path("reason");
-        return new Failure(kind, reason.isString() ? reason.stringValue() : "HTTP status " + status)
-                .as(overtaken || type.equals("resource_already_exists_exception") ? type : "");
     }
 }

@@ -196,6 +196,11 @@ final class Endpoint {
         watch.start();
         return answer.handle((response, error) -> {
             unanswered.remove(sent);
+            if (error == null && !request.method().name().equals("HEAD") && reachesNoNode(response)) {
+                suspects = true;
+                throw Failure.unknown(base + " answers with HTTP status " + response.status()
+                        + ", as a load balancer does that reaches no node");
+            }
             if (error == null) {
                 heardNs = System.nanoTime();
                 aliveNs = heardNs;
@@ -208,6 +213,10 @@ final class Endpoint {
             suspects = true;
             throw failure(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
         });
+    }
+
+    private static boolean reachesNoNode(Response response) {
+        return ApiError.isFromEmptyBalancer(response.status(), response.body());
     }
 
     private Failure failure(Throwable cause) {
@@ -246,12 +255,13 @@ final class Endpoint {
         probedNs = startedNs;
         CompletableFuture<Response> exchange = http.send(address, request("GET", "/", Map.of(), new byte[0]));
         exchange.orTimeout(PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).whenComplete((response, error) -> {
-            if (error == null) {
+            boolean answered = error == null && !reachesNoNode(response);
+            if (answered) {
                 aliveNs = System.nanoTime();
                 // A distant node is late only by its own measure.
                 lateProbeNs = Math.clamp(3 * (System.nanoTime() - startedNs), LEAST_LATE_PROBE_NS, PROBE_GAP_NS);
             }
-            suspects = error != null && heardNs - startedNs < 0;
+            suspects = !answered && heardNs - startedNs < 0;
             probing.set(false);
             if (suspects) {
                 // These go first, or they would get the turns that the others give up.

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -130,10 +130,10 @@ final class Failover {
         CompletableFuture<Done> ownEnded = new CompletableFuture<>();
         AtomicBoolean movedOn = new AtomicBoolean();
         AtomicBoolean retried = new AtomicBoolean();
-        IntConsumer moveOn = refusals -> {
+        ObjIntConsumer<List<Endpoint>> moveOn = (others, refusals) -> {
             if (!ended.get() && movedOn.compareAndSet(false, true)) {
                 endpoints.demote(endpoint);
-                attempt(call, rest, refusals, ended).whenComplete((body, error) -> {
+                attempt(call, others, refusals, ended).whenComplete((body, error) -> {
                     if (retried.get() && (error == null || Failure.of(error).kind() != Failure.Kind.OVERLOADED)) {
                         pace.retryHelped();
                     }
@@ -170,8 +170,12 @@ final class Failover {
                     if (error == null && response.status() / 100 == 2) {
                         return result.complete(response.body());
                     }
-                    Failure failure =
-                            error == null ? ApiError.failureOf(response.status(), response.body()) : Failure.of(error);
+                    Failure failure = error == null
+                            ? ApiError.failureOf(
+                                    response.status(),
+                                    response.body(),
+                                    !call.method().equals("HEAD"))
+                            : Failure.of(error);
                     if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
                         copies.inDoubt().set(true);
                     }
@@ -187,7 +191,9 @@ final class Failover {
                     if (!again || (retried.get() && !pace.allowsRetry())) {
                         throw failure;
                     }
-                    moveOn.accept(error == null ? refusalsLeft - 1 : refusalsLeft);
+                    // All of the client's own nodes may be cut off together, so the last try goes to another.
+                    boolean isLast = error == null && refusalsLeft == 2 && failure.kind() != Failure.Kind.OVERLOADED;
+                    moveOn.accept(isLast ? spares.first(rest) : rest, error == null ? refusalsLeft - 1 : refusalsLeft);
                     return false;
                 })
                 .exceptionally(result::completeExceptionally)
@@ -196,7 +202,7 @@ final class Failover {
             endpoint.watchRead(
                     result,
                     () -> !movedOn.get() && pace.allowsHedge(System.nanoTime() - sentNs),
-                    () -> moveOn.accept(refusalsLeft));
+                    () -> moveOn.accept(rest, refusalsLeft));
         }
         return result;
     }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +44,8 @@ public final class HttpApi implements AutoCloseable {
 
     public static final String BUSY = "busy";
     public static final String INDEXER = "indexer";
+
+    private static final Pattern SCROLLS = Pattern.compile("/_search/+scroll|[?&]scroll=");
 
     private final HttpConnections http;
     private final Spares spares;
@@ -386,9 +389,16 @@ public final class HttpApi implements AutoCloseable {
                 .thenApply(answer -> answer.required("count").longValue());
     }
 
-    /** Any other request, with its path escaped. Only a {@code GET} is repeated once it may have arrived. */
+    /**
+     * Any other request, with its path escaped. Only a {@code GET} is repeated once it may have arrived, unless it opens or
+     * moves a scroll.
+     */
     public CompletableFuture<JsonNode> call(String method, String path, String body) {
-        return raw(method, path, body, method.equals("GET"));
+        return raw(
+                method,
+                path,
+                body,
+                method.equals("GET") && !SCROLLS.matcher(path).find());
     }
 
     /** Escapes a name for use as one part of a path. */

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,5 +69,12 @@ final class Spares {
                         .limit(MOST_FOR_A_CALL)
                         .toList());
         return order;
+    }
+
+    /** The same nodes, with the spares among them at the front. */
+    List<Endpoint> first(List<Endpoint> order) {
+        return order.stream()
+                .sorted(Comparator.comparing(node -> !reached.contains(node)))
+                .toList();
     }
 }

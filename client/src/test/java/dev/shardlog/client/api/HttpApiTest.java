@@ -25,6 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class HttpApiTest {
@@ -120,6 +123,63 @@ class HttpApiTest {
             while (own.requests.get() == 21) {
                 api.health().join();
             }
+        }
+    }
+
+    @Test
+    void leavesBalancersThatReachNoNode() {
+        Reply empty = Reply.of(503, "text/html", "no server is available".getBytes(UTF_8));
+        assertReachesASpare(new Node(empty), new Node(empty), new Node(empty), new Node(empty));
+    }
+
+    @Test
+    void leavesNodesThatAreAllCutOff() {
+        Reply cutOff = refusing(Failure.retryable("the metadata does not answer"));
+        assertReachesASpare(new Node(cutOff), new Node(cutOff), new Node(cutOff), new Node(cutOff));
+    }
+
+    private void assertReachesASpare(Node... own) {
+        Node other = new Node(GREEN);
+        try (HttpApi api = api(own)) {
+            api.fallBackOn(List.of("http://127.0.0.1:" + other.server.port()));
+            // The spare is used once its trial has been answered.
+            for (int tries = 0; other.requests.get() == 0 && tries < 1000; tries++) {
+                api.health().exceptionally(early -> null).join();
+                loop.sleep(Duration.ofMillis(10)).join();
+            }
+            for (int i = 0; i < 20; i++) {
+                assertThat(api.search("shop", "{}").join()).isNotNull();
+                assertThat(api.health().join().status()).isEqualTo(Health.Color.GREEN);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "400|<html>Bad request</html>",
+                "404|''",
+                "404|{\"message\":\"no route\"}",
+                "409|busy",
+                "410|gone",
+                "302|moved"
+            })
+    void aProxysRefusalSaysNothingAboutADocument(int status, String body) {
+        try (HttpApi api = api(new Node(Reply.of(status, "text/html", body.getBytes(UTF_8))))) {
+            assertFails(api.get("shop", "kettle"), Failure.Kind.INTERNAL, "not the cluster");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/_search/scroll", "/_search/scroll/abc?scroll=1m", "/shop/_search?size=1&scroll=1m"})
+    void aScrollsRequestIsSentOnce(String path) {
+        Reply unknown = refusing(Failure.unknown("no answer in time"));
+        Node one = new Node(unknown);
+        Node two = new Node(unknown);
+        try (HttpApi api = api(one, two)) {
+            assertFails(api.call("GET", path, ""), Failure.Kind.UNKNOWN, "no answer in time");
+            assertThat(one.requests.get() + two.requests.get()).isOne();
         }
     }
 

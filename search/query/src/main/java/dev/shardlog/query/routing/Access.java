@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.PrimaryTerms;
+import dev.shardlog.protocol.PlainLog;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -53,8 +54,7 @@ public final class Access {
             return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
         }
         return state.layout().isEmpty()
-                ? failedFuture(Failure.invalid("this cluster was created with no indexers, so it is a plain log with no"
-                        + " documents or search; read it with GET /_log/shards/N/records"))
+                ? failedFuture(PlainLog.refusal())
                 : metadata.knowsTime() ? completedFuture(state) : awaitTime().thenApply(known -> metadata.state());
     }
 

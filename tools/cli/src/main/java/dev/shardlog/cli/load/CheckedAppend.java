@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.PlainLog;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -76,8 +77,8 @@ public final class CheckedAppend {
         }
     }
 
-    /** A plain log refuses the question as invalid, and has no mapping that a row could fail to fit. */
+    /** A plain log refuses the question, and has no mapping that a row could fail to fit. */
     private static Rejections unchecked(List<Ack> acks, Failure cause) {
-        return cause.kind() == Failure.Kind.INVALID ? Rejections.NONE : new Rejections(List.of(), acks.size());
+        return PlainLog.isRefusal(cause) ? Rejections.NONE : new Rejections(List.of(), acks.size());
     }
 }

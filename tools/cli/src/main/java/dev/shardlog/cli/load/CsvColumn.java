@@ -65,6 +65,10 @@ final class CsvColumn {
         return name;
     }
 
+    String field() {
+        return field;
+    }
+
     /** Whether the header's cell is a value, or a code like most of those below it, as when a file has no header. */
     boolean nameLooksLikeData() {
         return AMOUNT.matcher(name).matches()
@@ -211,7 +215,6 @@ final class CsvColumn {
     }
 
     private void write(String cell, Type type, JsonGenerator out) {
-        out.writeName(field);
         switch (type) {
             case TEXT -> out.writeString(cell);
             case BOOLEAN -> out.writeBoolean(Boolean.parseBoolean(cell.strip()));

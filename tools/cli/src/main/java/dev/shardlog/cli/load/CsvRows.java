@@ -71,7 +71,9 @@ final class CsvRows {
                         + "' has ids with decimal points, which are taken as typed: 1.0 and 1 are two ids");
             }
         }
-        forEachDataRow(documents::skipRepeatedHeader, this::convert);
+        CsvObjects objects =
+                new CsvObjects(columns.stream().map(CsvColumn::field).toList());
+        forEachDataRow(documents::skipRepeatedHeader, row -> convert(row, objects));
     }
 
     private void nameColumns() {
@@ -140,7 +142,7 @@ final class CsvRows {
         }
     }
 
-    private void convert(Row row) {
+    private void convert(Row row, CsvObjects objects) {
         if (parts.isTitle(row)) {
             documents.reject(row.line(), "it looks like a title above a repeated header");
             return;
@@ -171,9 +173,13 @@ final class CsvRows {
                 }
                 if (!column.name().equals(RowBuilder.RESERVED_ID)) {
                     Optional.ofNullable(column.misreading(cell)).ifPresent(documents::spoil);
-                    column.write(cell, out);
                 }
             });
+            objects.write(
+                    out,
+                    column -> !row.cells().get(column).isBlank()
+                            && !columns.get(column).name().equals(RowBuilder.RESERVED_ID),
+                    column -> columns.get(column).write(row.cells().get(column), out));
         }
         documents.finish(
                 row.line(),
@@ -185,11 +191,12 @@ final class CsvRows {
         void write(CsvColumn column, String cell, JsonGenerator out);
     }
 
+    /** What ids are derived from. Its paths stay flat, so that every release derives the same. */
     private byte[] encode(Row row, CellWriter writer) {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         try (JsonGenerator out = JsonRows.JSON.createGenerator(json)) {
             out.writeStartObject();
-            forEachCell(row, (column, cell) -> writer.write(column, cell, out));
+            forEachCell(row, (column, cell) -> writer.write(column, cell, out.writeName(column.field())));
         }
         return json.toByteArray();
     }

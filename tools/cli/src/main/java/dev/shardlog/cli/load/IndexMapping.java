@@ -2,6 +2,7 @@ package dev.shardlog.cli.load;
 
 import static dev.shardlog.client.api.HttpApi.await;
 
+import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.mapping.Declaration;
@@ -67,7 +68,7 @@ final class IndexMapping {
             if (scope != null && refused.kind() == Failure.Kind.NOT_FOUND) {
                 throw replaced();
             }
-            if (refused.isTransient()) {
+            if (saysNothing(refused)) {
                 throw refused;
             }
             return Map.of();
@@ -82,6 +83,10 @@ final class IndexMapping {
         }
         scope = found;
         return MappingJson.parseWhole(index.getValue());
+    }
+
+    private static boolean saysNothing(Failure refused) {
+        return refused.isTransient() || refused.label().equals(ApiError.FOREIGN);
     }
 
     /** The same writes, which neither bring back a deleted index nor change one that has taken its name. */
@@ -132,7 +137,7 @@ final class IndexMapping {
                             call("GET", "/_log/mappings" + path + "?as_new", "").path(name))
                     : mapping();
         } catch (Failure refused) {
-            if (refused.isTransient()) {
+            if (saysNothing(refused)) {
                 throw refused;
             }
             return mapping();
@@ -158,13 +163,20 @@ final class IndexMapping {
 
     /** Whether the index that takes the writes has each of these documents. */
     boolean holdsAll(List<String> ids) {
+        return get(ids, false).stream()
+                .allMatch(document -> document.path("found").asBoolean(false));
+    }
+
+    /** What {@code _mget} answers for each of these documents of that index. */
+    List<JsonNode> get(List<String> ids, boolean withSources) {
         ObjectNode body = Json.object();
         ids.forEach(body.putArray("ids")::add);
         return ids.isEmpty()
-                || call("POST", pathToExtend + "/_mget?_source=false", body.toString())
+                ? List.of()
+                : call("POST", pathToExtend + "/_mget?_source=" + withSources, body.toString())
                         .path("docs")
                         .valueStream()
-                        .allMatch(document -> document.path("found").asBoolean(false));
+                        .toList();
     }
 
     /** The ids of that index's rejections that are on record. It fails if there are more than {@code most}. */

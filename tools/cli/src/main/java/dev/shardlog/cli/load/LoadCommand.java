@@ -9,6 +9,7 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.host.Trust;
+import dev.shardlog.protocol.PlainLog;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -308,8 +309,7 @@ public final class LoadCommand extends CliCommand {
         try {
             HttpApi.await(api.refresh(index));
         } catch (Failure failure) {
-            // A plain log has no search, and refuses the call as invalid.
-            if (failure.kind() != Failure.Kind.INVALID) {
+            if (!PlainLog.isRefusal(failure)) {
                 warn("searches may not find every document yet: " + failure.getMessage());
             }
         }

@@ -8,12 +8,16 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +36,7 @@ final class ResumedLoad {
     private final String name;
     private final Loader.Listener listener;
     private final Runnable beforeSending;
-    private @Nullable DryRun judge;
+    private @Nullable SkippedRows skipped;
     private long resumed;
 
     /**
@@ -56,10 +60,18 @@ final class ResumedLoad {
         this.name = "load-" + digest(file, index + "\n" + target.generation());
     }
 
-    /** It changes when the file does. */
+    /** It changes with the file's content, and also when the same content is delivered anew. */
     static String digest(Path file, String purpose) throws IOException {
+        MessageDigest content = Bytes.newSha256();
+        try (InputStream in = new DigestInputStream(Files.newInputStream(file), content)) {
+            in.transferTo(OutputStream.nullOutputStream());
+        }
         String identity = String.join(
-                "\n", purpose, file.toRealPath().toString(), Files.size(file) + " " + Files.getLastModifiedTime(file));
+                "\n",
+                purpose,
+                file.toRealPath().toString(),
+                Files.getLastModifiedTime(file).toString(),
+                HexFormat.of().formatHex(content.digest()));
         return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString();
     }
 
@@ -148,11 +160,9 @@ final class ResumedLoad {
         }
     }
 
-    /** The indexers no longer tell which of these they refused, and only they knew whether a create found its id taken. */
     private CompletableFuture<Rejections> judgeSkipped(List<Write> writes) {
         resumed += writes.size();
-        judge = judge != null ? judge : new DryRun(target.mapping(), new PrintWriter(Writer.nullWriter()));
-        long creates = writes.stream().filter(Loader::creates).count();
-        return judge.apply(writes).thenApply(judged -> new Rejections(judged.rejected(), creates));
+        skipped = skipped != null ? skipped : new SkippedRows(target);
+        return CompletableFuture.completedFuture(skipped.judge(writes));
     }
 }

@@ -315,7 +315,16 @@ class DocumentFileTest {
     void periodsInNamesAndBareDecimalMarksAndUtf16Load() throws IOException {
         String export = "\uFEFFid;Art.-Nr.;size.cm;price;price.net\na;X;,5;-.5;1\n";
         assertThat(read("f.csv", export.getBytes(UTF_16LE)))
-                .containsExactly("a {'id':'a','Art-Nr':'X','size.cm':0.5,'price':-0.5,'price_net':1}");
+                .containsExactly("a {'id':'a','Art-Nr':'X','size':{'cm':0.5},'price':-0.5,'price_net':1}");
+    }
+
+    @Test
+    void columnsOfOnePathBecomeOneObject() throws IOException {
+        String export = "id,price.eur,store.at.lat,title,price.usd,store.at.lon\na,10,52.5,pot,11,13.4\nb,,,pan,12,\n";
+        assertThat(read("f.csv", export.getBytes(UTF_8)))
+                .containsExactly(
+                        "a {'id':'a','price':{'eur':10,'usd':11},'store':{'at':{'lat':52.5,'lon':13.4}},'title':'pot'}",
+                        "b {'id':'b','price':{'usd':12},'title':'pan'}");
     }
 
     @Test

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.PlainLog;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -208,6 +210,24 @@ class LoaderTest {
                 acks -> asked.incrementAndGet() == 1 ? failedFuture(Failure.unknown("reset")) : completedFuture(found),
                 Duration.ofMinutes(1));
         assertThat(append.apply(ONE_WRITE).join()).isEqualTo(found);
+    }
+
+    @Test
+    void onlyAPlainLogsRefusalMeansThatEveryRowFits() {
+        var refused = asking(acks -> failedFuture(Failure.invalid("HTTP status 400")), Duration.ofMinutes(1));
+        assertThat(refused.apply(ONE_WRITE).join().unknown()).isOne();
+        var plain = asking(acks -> failedFuture(PlainLog.refusal()), Duration.ofMinutes(1));
+        assertThat(plain.apply(ONE_WRITE).join()).isEqualTo(Rejections.NONE);
+    }
+
+    @Test
+    void aCorrectedFileOfTheSameSizeAndDateIsAnother(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("night.jsonl"), "{\"price\": 19}");
+        FileTime date = Files.getLastModifiedTime(file);
+        String first = ResumedLoad.digest(file, "shop");
+        assertThat(ResumedLoad.digest(file, "shop")).isEqualTo(first);
+        Files.setLastModifiedTime(Files.writeString(file, "{\"price\": 29}"), date);
+        assertThat(ResumedLoad.digest(file, "shop")).isNotEqualTo(first);
     }
 
     @Test

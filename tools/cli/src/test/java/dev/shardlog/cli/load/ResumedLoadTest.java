@@ -20,14 +20,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -158,6 +162,49 @@ class ResumedLoadTest {
     }
 
     @Test
+    void anInterruptedLoadOfCreatesIsJudgedByWhatTheIndexHolds() throws Exception {
+        Path file = Files.writeString(
+                dir.resolve("new.ndjson"),
+                Stream.of("free", "taken", "changed", "also-free")
+                        .map("{\"create\":{\"_id\":\"%s\"}}\n{\"price\": 1.50}\n"::formatted)
+                        .collect(Collectors.joining()));
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop/_doc/taken", "{\"price\": 7}"));
+            List<Long> rejectedLines = new ArrayList<>();
+            AtomicBoolean isFirstRun = new AtomicBoolean(true);
+            Loader.Listener listener = new Loader.Listener() {
+                @Override
+                public void rejected(long line, String reason) {
+                    rejectedLines.add(line);
+                }
+
+                @Override
+                public void note(String text) {}
+
+                @Override
+                public void progress(Loader.Progress progress) {
+                    if (isFirstRun.getAndSet(false)) {
+                        interrupt();
+                    }
+                }
+            };
+            DocumentFile rows = new DocumentFile(file, ReadOptions.DEFAULT);
+            assertThatThrownBy(() -> load(client, file, rows, listener)).isInstanceOf(CancellationException.class);
+            List<Long> first = List.copyOf(rejectedLines);
+            rejectedLines.clear();
+            await(client.http().call("PUT", "/shop/_doc/changed", "{\"price\": 2}"));
+
+            ResumedLoad.Result again = run(client, file, rows, listener);
+
+            assertThat(again.resumed()).isEqualTo(4);
+            assertThat(rejectedLines).hasSize(1).isEqualTo(first);
+            assertThat(again.loader().unchecked())
+                    .as("rows that a later write hides")
+                    .isOne();
+        });
+    }
+
+    @Test
     void aLoadNeitherBringsBackItsIndexNorReachesItsSuccessor() throws Exception {
         Path file = Files.createFile(dir.resolve("rows"));
         onCluster(client -> {
@@ -279,11 +326,14 @@ class ResumedLoadTest {
     }
 
     private static long load(ShardlogClient client, Path file, Rows rows, Loader.Listener listener) throws IOException {
+        return run(client, file, rows, listener).resumed();
+    }
+
+    private static ResumedLoad.Result run(ShardlogClient client, Path file, Rows rows, Loader.Listener listener)
+            throws IOException {
         IndexMapping target = new IndexMapping(client.http(), "shop", Loader.PATIENCE);
         target.fields();
-        return new ResumedLoad(client, target, "shop", file, listener, () -> {})
-                .run(rows, false)
-                .resumed();
+        return new ResumedLoad(client, target, "shop", file, listener, () -> {}).run(rows, false);
     }
 
     private static void swap(HttpApi api, String from, String to) {
