@@ -19,6 +19,8 @@ None of the options below was built twice; the losers were ruled out on paper.
 
 The cursor moves last, once the page has been worded. It takes two steps, so that a lost answer neither skips a page nor ends the scroll ([wrong-400](bugs/wrong-400.md)).
 
+Ids have since got the number of their page too ([wrong-2000](bugs/wrong-2000.md)).
+
 **What it costs.** At first each page went through all the matches, so a whole scroll was quadratic. An order by place would cure only unsorted scrolls.
 Now a pass finds eight times as many hits as the last, up to 131,072, and `HitsAhead` keeps them with the pin, at 12 bytes each. That works for every sort. Past that size the passes still grow with the index, but are some 130 times fewer for pages of 1,000.
 

@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final RequestDecoder decoder;
     private final HttpServer.Handler handler;
     private final BooleanSupplier keepsAlive;
+    private final long number = ThreadLocalRandom.current().nextLong();
 
     /** What was decoded behind the request being answered. The socket is not read while there is any. */
     private final Queue<HttpObject> waiting = new ArrayDeque<>();
@@ -275,7 +277,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 request.uri(),
                 request.headers(),
                 whole,
-                () -> inputEnded || !channel.isActive());
+                () -> inputEnded || !channel.isActive(),
+                number);
         if (seat.isCrowded() && handler.mayWaitLong(call)) {
             reply(channel, request, handler.refusal(429, CROWDED), true);
             return;

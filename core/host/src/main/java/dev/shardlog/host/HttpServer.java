@@ -33,11 +33,13 @@ public final class HttpServer implements AutoCloseable {
      *
      * @param uri the path and the query, still percent-encoded
      * @param hungUp whether the client is known by now to have closed the connection, or its own half. Ask on the loop
+     * @param connection a random number for the connection that it came on; 0 if there is none
      */
-    public record Call(String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp) {
+    public record Call(
+            String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection) {
         /** One from within the process. */
         public Call(String method, String uri, HttpHeaders headers, byte[] body) {
-            this(method, uri, headers, body, () -> false);
+            this(method, uri, headers, body, () -> false, 0);
         }
     }
 

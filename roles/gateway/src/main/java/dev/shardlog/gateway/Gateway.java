@@ -395,7 +395,7 @@ public final class Gateway implements HttpServer.Handler {
 
     @Override
     public boolean mayWaitLong(HttpServer.Call request) {
-        return permissionFor(request) == READ;
+        return routeOf(request).permission() == READ;
     }
 
     @Override
@@ -405,12 +405,11 @@ public final class Gateway implements HttpServer.Handler {
 
     @Override
     public boolean onlyReads(HttpServer.Call request) {
-        return permissionFor(request).onlyReads();
+        return routeOf(request).onlyReads();
     }
 
-    private Permission permissionFor(HttpServer.Call request) {
-        return routes.match(request, Principal.CLUSTER, arrivals.of(request.hungUp()), offload)
-                .permission();
+    private RouteTable.Match routeOf(HttpServer.Call request) {
+        return routes.match(request, Principal.CLUSTER, arrivals.of(request.hungUp()), offload);
     }
 
     @Override

@@ -65,6 +65,7 @@ class AppendDeadlineTest {
                 Map.of(),
                 EmptyHttpHeaders.INSTANCE,
                 body.getBytes(UTF_8),
+                0,
                 arrivals.of(() -> false),
                 new Offload(node),
                 null);

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Runs scrolls. Each page is a search of a pin for what follows the last hit. The cursor moves only once the page is ready, so a
- * request that fails may be repeated. It lives on a loop, and its calls may throw.
+ * request that fails may be repeated. So may one whose answer was lost, as {@link ScrollTurn} says. It lives on a loop, and its calls may throw.
  */
 public final class Scrolling {
     private final Loop loop;
@@ -43,7 +43,7 @@ public final class Scrolling {
                 .read(parameters.token(), body, json -> Json.writeAsSpelled(checked(parameters.over(json))))
                 .thenCompose(search -> pins.open(PinId.SCROLL, indexes, parameters, keepMillis, search))
                 .thenCompose(pin -> pins.closingOnFailure(
-                        parameters.token(), pin.id().key(), new Page(pin).run(parameters.forReply())));
+                        parameters.token(), pin.id().key(), new Page(pin, null).run(parameters.forReply())));
     }
 
     /** It drops a {@code timeout}, since a page that was cut short would skip hits. */
@@ -63,16 +63,19 @@ public final class Scrolling {
     /**
      * @param keepAlive counts only if it is longer than all that were asked before
      * @param caller may have other limits than the token of its name that opened the scroll
+     * @param connection the same number for requests that came on one connection, straight from the client; otherwise 0
      */
     public CompletableFuture<JsonReply> next(
-            String id, @Nullable String keepAlive, SearchParameters parameters, Principal caller) {
-        return cursors.recall(
-                        parameters.token(), PinId.parse(PinId.SCROLL, id), PinClient.keepMillis("scroll", keepAlive))
+            String id, @Nullable String keepAlive, SearchParameters parameters, Principal caller, long connection) {
+        PinId asked = PinId.parse(PinId.SCROLL, id);
+        return cursors.recall(parameters.token(), asked, PinClient.keepMillis("scroll", keepAlive))
                 .thenCompose(pin -> {
                     if (!caller.mayUseAll(pin.memo().names())) {
                         throw PinMessages.missing();
                     }
-                    return new Page(pin).run(parameters.forReply());
+                    PinMessages.Given given = pin.cursor().given();
+                    return new Page(pin, given == null ? null : ScrollTurn.of(asked.page(), given, connection))
+                            .run(parameters.forReply());
                 });
     }
 
@@ -87,14 +90,26 @@ public final class Scrolling {
         private final PinClient.Pin pin;
         private final PinMessages.Cursor before;
         private final PinMessages.Cursor reserved;
+        /** Null for the first page, and for a scroll whose pages have no numbers. */
+        private final @Nullable ScrollTurn turn;
+        /** Null unless the last page is asked for again. */
+        private final PinMessages.@Nullable Given repeated;
+
+        private final List<Key> from;
+        private final Paging.@Nullable Resume resume;
+
         private PinMessages.Cursor after;
         /** If so, its hits and their order owe nothing to analysers. */
         private boolean matchesAll;
 
-        Page(PinClient.Pin pin) {
+        Page(PinClient.Pin pin, @Nullable ScrollTurn turn) {
             this.pin = pin;
+            this.turn = turn;
             this.before = pin.cursor();
             this.reserved = cursors.reservationOf(pin, loop.random().nextLong());
+            this.repeated = turn != null && turn.repeats() ? before.given() : null;
+            this.from = repeated == null ? before.after() : repeated.after();
+            this.resume = repeated == null ? before.last() : repeated.last();
             this.after = reserved.freed();
         }
 
@@ -103,8 +118,21 @@ public final class Scrolling {
                     .searchPinned(pin, parameters, pin.memo().search(), this::adapt)
                     .thenCompose(
                             reply -> (matchesAll ? Done.now() : pins.requireSameAnalyses(pin)).thenApply(same -> reply))
-                    .thenCompose(reply -> cursors.move(parameters.token(), pin.id(), reserved, after)
+                    .thenCompose(reply -> (repeated != null
+                                    ? Done.now()
+                                    : cursors.move(parameters.token(), pin.id(), reserved, after))
                             .thenApply(moved -> reply));
+        }
+
+        /** Nodes below the level could not read a numbered id. */
+        private PinMessages.@Nullable Given given(boolean isEmpty) {
+            PinMessages.Given earlier = before.given();
+            if (turn != null && earlier != null) {
+                return turn.repeats() ? earlier : turn.after(before, earlier, isEmpty);
+            }
+            return before.pages() == 0 && pins.access.metadata.state().format() >= PinMessages.Given.LEVEL
+                    ? new PinMessages.Given(1, List.of(), null, PinMessages.Habit.UNKNOWN, 0)
+                    : null;
         }
 
         private SearchRequest adapt(SearchRequest request) {
@@ -113,7 +141,7 @@ public final class Scrolling {
             Search search =
                     before.pages() == 0 ? request.search() : request.search().withAggregations(List.of());
             return new SearchRequest(
-                    search.withPage(search.page().scrolled(before.after(), before.last())),
+                    search.withPage(search.page().scrolled(from, resume)),
                     request.names(),
                     before.pages() == 0 ? request.suggestions() : null,
                     null,
@@ -121,7 +149,9 @@ public final class Scrolling {
         }
 
         private void finish(ObjectNode reply, List<Ranking.Ranked> best) {
-            ObjectNode hits = reply.put("_scroll_id", pin.id().text()).withObjectProperty("hits");
+            PinMessages.Given given = given(best.isEmpty());
+            PinId id = pin.id().ofPage(given == null ? 1 : given.count());
+            ObjectNode hits = reply.put("_scroll_id", id.text()).withObjectProperty("hits");
             byte[] summary = before.pages() > 0
                     ? before.summary()
                     : Json.write(Json.object().setAll(hits).without("hits"));
@@ -135,7 +165,7 @@ public final class Scrolling {
                         pin.memo().indexes().get(best.getLast().part().scope()),
                         hit.document().id());
             }
-            after = reserved.movedTo(keys, last, summary);
+            after = reserved.movedTo(keys, last, summary, given);
         }
     }
 }

@@ -262,7 +262,8 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                                 page.scrollId(),
                                 KEEP_ALIVE,
                                 new SearchParameters(Map.of(), call.caller()),
-                                call.caller()))));
+                                call.caller(),
+                                0))));
                 return false;
             }));
         }

@@ -23,6 +23,9 @@ final class ScrollEndpoints {
     /** A body holds only ids. */
     private static final int MOST_BODY_BYTES = 128 << 10;
 
+    /** A proxy may send a request, and its client's resend, on one connection. */
+    private static final List<String> PROXY_HEADERS = List.of("Forwarded", "X-Forwarded-For", "X-Real-IP", "Via");
+
     private final Scrolling scrolls;
     private final PointsInTime points;
 
@@ -81,7 +84,8 @@ final class ScrollEndpoints {
                         ? Json.scalar("scroll", body.get("scroll"))
                         : call.query().get("scroll"),
                 parametersOf(call),
-                call.caller()));
+                call.caller(),
+                PROXY_HEADERS.stream().anyMatch(call.headers()::contains) ? 0 : call.connection()));
     }
 
     private static SearchParameters parametersOf(ApiCall call) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that has found its route. Each accessor refuses a value that is not of its type.
  *
+ * @param connection as {@link dev.shardlog.host.HttpServer.Call#connection}
  * @param offload its token's share of the workers. Only a request that changes nothing gives up waiting there by itself
  * @param order null unless its route takes orders
  */
@@ -25,6 +26,7 @@ public record ApiCall(
         Map<String, String> query,
         HttpHeaders headers,
         byte[] body,
+        long connection,
         Arrival arrival,
         Offload offload,
         @Nullable Order order) {
@@ -33,7 +35,7 @@ public record ApiCall(
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
 
     ApiCall with(Order taken) {
-        return new ApiCall(caller, variables, query, headers, body, arrival, offload, taken);
+        return new ApiCall(caller, variables, query, headers, body, connection, arrival, offload, taken);
     }
 
     /** The only way for an endpoint to change the metadata. */

@@ -31,7 +31,7 @@ public enum Permission {
         }
     }
 
-    /** Whether its routes change nothing, so that one may be refused even when its answer is ready. */
+    /** Whether its routes change no document and give no order. */
     public boolean onlyReads() {
         return this != WRITE && this != OPERATE;
     }

@@ -39,11 +39,13 @@ public final class RouteTable {
      * What to do with a request.
      *
      * @param route the method and the path's pattern, which are few enough to label metrics
+     * @param onlyReads whether it changes nothing, so that it may be refused even when its answer is ready
      * @param offload the request's share of the workers
      */
     public record Match(
             String route,
             Permission permission,
+            boolean onlyReads,
             boolean pretty,
             Offload offload,
             Supplier<CompletableFuture<Reply>> answer) {}
@@ -56,6 +58,11 @@ public final class RouteTable {
             List<String> parameters,
             boolean takesBody,
             Endpoint endpoint) {
+        /** A scroll's page moves its cursor. */
+        boolean onlyReads() {
+            return permission.onlyReads() && !path.startsWith("/_search/scroll");
+        }
+
         /** Takes a path with as many parts as its own. */
         boolean fits(List<String> requested) {
             boolean fits = true;
@@ -128,11 +135,13 @@ public final class RouteTable {
             if (route.fits(target.path())) {
                 if (route.methods().contains(method)) {
                     // A token's changes have a share of their own, so that they do not wait for its reads.
-                    Offload offload =
-                            route.permission().onlyReads() ? own.refusable() : workers.of(caller.name() + "/changes");
+                    Offload offload = route.onlyReads()
+                            ? own.refusable()
+                            : route.permission().onlyReads() ? own : workers.of(caller.name() + "/changes");
                     return new Match(
                             method + " " + route.path(),
                             route.permission(),
+                            route.onlyReads(),
                             pretty,
                             offload,
                             () -> call(route, target, request, caller, arrival, offload));
@@ -150,7 +159,7 @@ public final class RouteTable {
     }
 
     private static Match refuse(Offload offload, Reply reply, boolean pretty) {
-        return new Match("unsupported", Permission.ANY_TOKEN, pretty, offload, () -> completedFuture(reply));
+        return new Match("unsupported", Permission.ANY_TOKEN, true, pretty, offload, () -> completedFuture(reply));
     }
 
     private CompletableFuture<Reply> call(
@@ -182,7 +191,7 @@ public final class RouteTable {
         FilterPath filter = target.query().containsKey(FILTER_PATH)
                 ? FilterPath.parse(target.query().get(FILTER_PATH))
                 : null;
-        Offload inflating = route.permission().onlyReads()
+        Offload inflating = route.onlyReads()
                 ? offload
                 : offload.until(arrival.estimateNs()
                         + waitToInflate(route, target, request).toNanos());
@@ -197,12 +206,13 @@ public final class RouteTable {
                                     target.query(),
                                     request.headers(),
                                     body,
+                                    request.connection(),
                                     arrival,
                                     offload,
                                     null));
                 })
-                .thenCompose(reply ->
-                        filter == null ? completedFuture(reply) : filtered(reply, filter, route.permission(), offload));
+                .thenCompose(
+                        reply -> filter == null ? completedFuture(reply) : filtered(reply, filter, route, offload));
     }
 
     private static Duration waitToInflate(Route route, RequestTarget target, HttpServer.Call request) {
@@ -212,10 +222,9 @@ public final class RouteTable {
     }
 
     /** A refusal would tell the sender of a change that nothing was changed. */
-    private static CompletableFuture<Reply> filtered(
-            Reply reply, FilterPath filter, Permission permission, Offload offload) {
+    private static CompletableFuture<Reply> filtered(Reply reply, FilterPath filter, Route route, Offload offload) {
         long work = filter.workFor(reply.body().length);
-        return permission.onlyReads()
+        return route.onlyReads()
                 ? offload.run(work, () -> Replies.filtered(reply, filter))
                 : Replies.reshaped(offload, work, reply, whole -> Replies.filtered(whole, filter));
     }

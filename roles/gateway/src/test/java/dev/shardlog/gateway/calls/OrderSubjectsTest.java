@@ -18,6 +18,7 @@ class OrderSubjectsTest {
                 Map.of(),
                 EmptyHttpHeaders.INSTANCE,
                 body.getBytes(UTF_8),
+                0,
                 null,
                 null,
                 null));

@@ -127,7 +127,10 @@ public final class Pins {
     }
 
     private static long bytesOf(PinMessages.Cursor cursor) {
-        return cursor.after().stream().mapToLong(Key::termBytes).sum();
+        PinMessages.Given given = cursor.given();
+        return Stream.concat(cursor.after().stream(), given == null ? Stream.empty() : given.after().stream())
+                .mapToLong(Key::termBytes)
+                .sum();
     }
 
     private PinMessages.Listing find(PinMessages.Find asked) {

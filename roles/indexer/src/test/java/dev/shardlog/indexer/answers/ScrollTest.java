@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -30,6 +31,8 @@ class ScrollTest {
     private static final int PRODUCTS = 300;
 
     private final Rig rig = new Rig(1, 8, 4).startAll();
+
+    private long connection;
 
     @BeforeEach
     void fill() {
@@ -187,7 +190,7 @@ class ScrollTest {
         rig.losesRequest = request -> request instanceof PinMessages.Advance && steps.incrementAndGet() > 1;
         JsonNode second = rig.await(rig.client
                 .scrolling()
-                .next(first.get("_scroll_id").asString(), "10m", SearchParameters.NONE, Principal.CLUSTER));
+                .next(first.get("_scroll_id").asString(), "10m", SearchParameters.NONE, Principal.CLUSTER, connection));
 
         assertUnavailable(first);
         rig.world.runFor(Duration.ofSeconds(50));
@@ -233,7 +236,7 @@ class ScrollTest {
         JsonNode first = start("{}");
         rig.await(rig.client
                 .scrolling()
-                .next(first.get("_scroll_id").asString(), "5s", SearchParameters.NONE, Principal.CLUSTER));
+                .next(first.get("_scroll_id").asString(), "5s", SearchParameters.NONE, Principal.CLUSTER, connection));
         rig.world.runFor(Duration.ofSeconds(40));
         assertThat(next(first, "").at("/hits/hits")).hasSize(10);
     }
@@ -254,6 +257,68 @@ class ScrollTest {
                 .hasFieldOrPropertyWithValue("kind", Failure.Kind.OVERLOADED);
         assertThat(closeAll("")).isGreaterThanOrEqualTo(500);
         assertThat(start("{}").at("/hits/hits")).hasSize(10);
+    }
+
+    /** With 600 products, a size of 400 gives two pages. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, 2, 1",
+        "100, 2, 3",
+        "100, 3, 1",
+        "100, 4, 7",
+        "100, 6, 2",
+        "100, 7, 1",
+        "400, 2, 1",
+        "400, 2, 3",
+        "250, 2, 2",
+        "600, 2, 1"
+    })
+    void aLostAnswerSkipsNoPageInSilence(int size, int lostPage, int times) {
+        List<JsonNode> whole = hitsOf(rig.search("shop*", "{\"size\":1000,\"sort\":\"price\"}"));
+        List<JsonNode> hits = new ArrayList<>();
+        JsonNode page = start("{'sort':'price','size':" + size + "}");
+        try {
+            for (int number = 2; !page.at("/hits/hits").isEmpty(); number++) {
+                hits.addAll(hitsOf(page));
+                for (int lost = 0; number == lostPage && lost < times; lost++) {
+                    connection++;
+                    next(page, "");
+                }
+                connection++;
+                page = next(page, "");
+            }
+            assertThat(hits).isEqualTo(whole);
+        } catch (Failure ended) {
+            assertThat(ended).hasMessageContaining("may have been lost");
+            assertThat(lostPage).as("only the first id cannot be repeated").isEqualTo(2);
+            assertThat(size).isLessThan(whole.size());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "100, true", "400, true", "250, true", "600, false"})
+    void aClientMayKeepSendingTheFirstId(int size, boolean onOneConnection) {
+        JsonNode first = start("{'sort':'price','size':" + size + "}");
+        List<JsonNode> hits = new ArrayList<>();
+        connection = onOneConnection ? 7 : 0;
+        for (JsonNode page = first; !page.at("/hits/hits").isEmpty(); page = next(first, "")) {
+            hits.addAll(hitsOf(page));
+        }
+        assertThat(hits).isEqualTo(hitsOf(rig.search("shop*", "{\"size\":1000,\"sort\":\"price\"}")));
+    }
+
+    @Test
+    void aLateCopyOfAnEarlierRequestMovesNothing() {
+        JsonNode first = start("{'size':100}");
+        JsonNode second = next(first, "");
+        JsonNode fourth = next(next(second, ""), "");
+        assertMissing(first, "");
+        assertMissing(second, "");
+        assertThat(hitsOf(next(next(fourth, ""), ""))).hasSize(100);
+    }
+
+    private static List<JsonNode> hitsOf(JsonNode page) {
+        return page.at("/hits/hits").valueStream().toList();
     }
 
     private void write(String index, int product, int round) {
@@ -280,7 +345,8 @@ class ScrollTest {
                         page.get("_scroll_id").asString(),
                         "1m",
                         new SearchParameters(Map.of(), token),
-                        Principal.CLUSTER));
+                        Principal.CLUSTER,
+                        connection));
     }
 
     private int closeAll(String token) {

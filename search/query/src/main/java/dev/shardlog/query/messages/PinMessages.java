@@ -5,6 +5,7 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class PinMessages {
      * @param attempt random, so that a repeated {@link Advance} is told from a rival one
      * @param summary the total and the best score of the first page, as JSON
      * @param reservedMicros when the attempt reserved the next page, which no other may take meanwhile; null if that is free
+     * @param given null until the first page is given, and for a scroll that was opened below its level
      */
     public record Cursor(
             long pages,
@@ -73,22 +75,46 @@ public final class PinMessages {
             List<Key> after,
             Paging.@Nullable Resume last,
             byte[] summary,
-            @Nullable Long reservedMicros) {
-        public static final Cursor START = new Cursor(0, 0, List.of(), null, new byte[0], null);
+            @Nullable Long reservedMicros,
+            @Since(Given.LEVEL) @Nullable Given given) {
+        public static final Cursor START = new Cursor(0, 0, List.of(), null, new byte[0], null, null);
 
         public Cursor reservedBy(long by, long nowMicros) {
-            return new Cursor(pages + 1, by, after, last, summary, nowMicros);
+            return new Cursor(pages + 1, by, after, last, summary, nowMicros, given);
         }
 
         /** What follows a reservation whose page the client gets. */
-        public Cursor movedTo(List<Key> keys, Paging.@Nullable Resume hit, byte[] ofFirstPage) {
-            return new Cursor(pages + 1, attempt, keys, hit, ofFirstPage, null);
+        public Cursor movedTo(List<Key> keys, Paging.@Nullable Resume hit, byte[] ofFirstPage, @Nullable Given now) {
+            return new Cursor(pages + 1, attempt, keys, hit, ofFirstPage, null, now);
         }
 
         /** What follows any other reservation. */
         public Cursor freed() {
-            return movedTo(after, last, summary);
+            return movedTo(after, last, summary, given);
         }
+    }
+
+    /**
+     * The pages that a scroll has given, so that a request for the last of them can be repeated.
+     *
+     * @param count of the pages. Empty ones after the first are left out
+     * @param after and {@code last} are where the last of them began
+     * @param connection the client's, on which that page went; 0 if that proves nothing
+     */
+    public record Given(long count, List<Key> after, Paging.@Nullable Resume last, Habit habit, long connection) {
+        public static final int LEVEL = 6;
+    }
+
+    /** Which id a scroll's client sends. */
+    public enum Habit {
+        /** It has asked for one further page at most. */
+        UNKNOWN,
+        /** The newest. */
+        FOLLOWS,
+        /** Always the first, which works on OpenSearch. */
+        KEEPS_FIRST,
+        /** It has sent the first again, either by habit or because an answer was lost. */
+        UNSURE
     }
 
     /** Renews a pin, and stores its memo if one is given. */

@@ -81,7 +81,8 @@ final class LateRequestsTest {
                 words[1],
                 headers.set("Authorization", "Bearer " + SimRoles.TOKEN),
                 words[2].strip().getBytes(UTF_8),
-                () -> hungUp);
+                () -> hungUp,
+                0);
         CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
         SimNode server = cluster.node(node);
         server.execute(() -> server.when(cluster.gateway(node).answer(call), reply::complete, server::fail));

@@ -89,7 +89,8 @@ final class ShortStallTest {
                 words[1],
                 new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN),
                 words[2].strip().getBytes(UTF_8),
-                () -> false);
+                () -> false,
+                0);
         CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
         SimNode server = cluster.node(node);
         server.execute(() -> server.when(cluster.gateway(node).answer(call), reply::complete, server::fail));
