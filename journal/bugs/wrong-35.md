@@ -52,7 +52,7 @@ If every writer has restarted or forgotten a producer while a shard stays away, 
 
 A tester saw both logged. Each had asked the other's shard before the other's entry arrived.
 
-**A fix was built and taken out again,** in the commit "Log only one of two requests that are sent at once under one sequence" and the next. A shard that has answered is *barred* for that sequence, until a notice sends the sequence there. The bar cannot be final, since the request that set it may get 400, and its corrected form needs the sequence.
+**Fix,** from level 6. It was built for 0.7.0, and taken out then because the random seeds had not run with it. A shard that has answered is *barred* for that sequence, until a notice sends the sequence there. The bar cannot be final, since the request that set it may get 400, and its corrected form needs the sequence.
 So two rivals can lift each other's bars. But then one has heard of the other: it lifts its own bars once more, and then asks the rival's shards again. If both do, one's last question comes after the other's last lifting.
 
 **What failed.** Asking again at once was right, but both rivals barred each other at every resend, for a whole simulated minute. A random pause of up to 0.1 s ends that.
@@ -60,11 +60,12 @@ By reading, a resend that completes an earlier layout of an alias would have bar
 
 **Cost.** A writer looks up each entry's producer, if it has any notices. A request waits for a writer that has only its own shards too. One whose sequence has been announced for other shards, as after a 400 or a swap of its alias, takes that pause and two more round trips.
 
-**Why it is out.** Its test of 100 such pairs passed, and failed without the bars. The scripted tests of names, resends and feeds passed too. But it changes the path of every `_append`, and the random seeds were not run to their end with it.
-The manual requires one request at a time, so we did not take that risk for the release. It needs a level's gate and those seeds.
+**Test.** `ReusedSequenceTest.ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged`.
 
 ## What is left
 
 **Open.** The first use was sent while one writer was cut off, and the second while only that writer answers, with no takeover of the first use's shards. No node takes part in both, so a fix has to refuse one of them, although each alone
 must be taken. `otherContentWaitsIfTheWritersThatAreLeftWereCutOffFromTheFirstUse` is expected to fail.
-Two requests at once can both be logged, as above.
+A writer that misses a question, or takes a shard over between a rival's question and its entry, is the same case.
+
+A majority of writers for every notice would end it. That is not built: with two writers, one that is dead would stop every `_append` in an outage of the metadata, and the majority would have to hold across changes of the writers.

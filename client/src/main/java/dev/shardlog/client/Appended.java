@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param acks by place
  * @param indexes by place: where it went, or was last sent
  * @param inDoubt the places of those without an ack that this call may have logged, or still may
+ * @param version that of the aliases by which it was last sent
  */
 public record Appended(
         List<Write> writes,
         @Nullable Ack[] acks,
         @Nullable String[] indexes,
         BitSet inDoubt,
-        @Nullable Failure failure) {
+        @Nullable Failure failure,
+        long version) {
     /** Every write's ack, or else the reason is thrown. It is {@code INVALID} or {@code TOO_LARGE} only if nothing is logged. */
     public List<Ack> all() {
         if (failure != null) {

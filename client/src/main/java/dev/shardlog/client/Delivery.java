@@ -57,7 +57,7 @@ final class Delivery {
     private static final String OUTDATED = "outdated";
 
     /** @param writes by place; null for those that have an ack, or no index */
-    private record Layout(@Nullable Write[] writes, List<Part> parts) {}
+    private record Layout(@Nullable Write[] writes, List<Part> parts, long version) {}
 
     private final Loop loop;
     private final Router router;
@@ -68,6 +68,7 @@ final class Delivery {
     private final @Nullable String[] indexes;
     private final BitSet inDoubt = new BitSet();
     private Aliases aliases;
+    private long sentAt;
 
     Delivery(Loop loop, Router router, Numbered request) {
         this.loop = loop;
@@ -77,6 +78,7 @@ final class Delivery {
         this.acks = new Ack[request.writes().size()];
         this.indexes = new String[acks.length];
         this.aliases = router.aliases();
+        this.sentAt = request.staysAt();
         for (Write write : request.writes()) {
             if (write.op().isForDocument()) {
                 names.add(write.index());
@@ -86,11 +88,11 @@ final class Delivery {
 
     /** Any thread may call, and does the first encoding. It completes on the loop. */
     CompletableFuture<Appended> start() {
-        Layout present = layoutAt(aliases.version());
+        Layout present = presentLayout();
         return completedFuture(present)
                 .thenComposeAsync(layout -> begin(layout).exceptionallyCompose(this::startAgain), loop)
                 .handle((done, error) -> new Appended(
-                        request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error)));
+                        request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error), sentAt));
     }
 
     /** A request that has no other copy has nothing to ask. */
@@ -131,11 +133,11 @@ final class Delivery {
     }
 
     private CompletableFuture<Done> deliverRest(ProducerId producer) {
-        return offload(() -> layoutAt(aliases.version())).thenCompose(present -> deliver(producer, present));
+        return offload(() -> presentLayout()).thenCompose(present -> deliver(producer, present));
     }
 
     private CompletableFuture<Done> deliver(ProducerId producer, Layout present) {
-        if (!mayBeReused() || request.isNamed() || !producer.equals(request.producer())) {
+        if (!isChecked(producer)) {
             return deliver(producer, present, Map.of());
         }
         BitSet own = new BitSet();
@@ -216,8 +218,22 @@ final class Delivery {
                             .thenCompose(moved ->
                                     moved.values().stream().anyMatch(last -> last.sequence() >= request.sequence())
                                             ? deliverRest(successor)
-                                            : send(producer, layout, missing));
+                                            : sendRest(producer, layout, missing));
         });
+    }
+
+    /** They may be of an earlier layout, whose shards this very request's check has barred. */
+    private CompletableFuture<Done> sendRest(ProducerId producer, Layout layout, List<Part> missing) {
+        if (isChecked(producer)) {
+            BitSet rest = new BitSet();
+            missing.forEach(part -> rest.set(part.shard));
+            router.sequences.admitRest(request, rest);
+        }
+        return send(producer, layout, missing);
+    }
+
+    private boolean isChecked(ProducerId producer) {
+        return mayBeReused() && !request.isNamed() && producer.equals(request.producer());
     }
 
     private CompletableFuture<Map<Integer, Last>> inquire(ProducerId producer) {
@@ -292,6 +308,16 @@ final class Delivery {
         return versions;
     }
 
+    private Layout presentLayout() {
+        if (request.staysAt() < aliases.version()) {
+            Layout earlier = layoutAt(request.staysAt());
+            if (mayStay(earlier)) {
+                return earlier;
+            }
+        }
+        return layoutAt(aliases.version());
+    }
+
     private Layout layoutAt(long version) {
         @Nullable Write[] writes = resolveAt(version);
         Submission submission = new Submission(request.writes(), (place, ack) -> acks[place] = ack);
@@ -299,7 +325,8 @@ final class Delivery {
                 writes,
                 mayBeReused()
                         ? submission.splitAsRequest(writes, shards, request.epoch())
-                        : submission.split(writes, shards));
+                        : submission.split(writes, shards),
+                version);
     }
 
     private @Nullable Write[] resolveAt(long version) {
@@ -341,6 +368,7 @@ final class Delivery {
     }
 
     private CompletableFuture<Done> send(ProducerId producer, Layout layout, List<Part> parts) {
+        sentAt = layout.version();
         for (int place = 0; place < acks.length; place++) {
             Write write = layout.writes()[place];
             if (write != null) {

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
  * @param maySend asked on the loop before each sending of an entry, which waits while it is false
  * @param epoch that of a named producer's holder; 0 for any other producer
  * @param adapter is given each write before its name is resolved
+ * @param staysAt the {@link Appended#version} of an earlier part of the same bulk, whose indexes it keeps while it may; or {@link #FIRST}
  */
 public record Numbered(
         ProducerId producer,
@@ -25,7 +26,10 @@ public record Numbered(
         Sender sender,
         BooleanSupplier maySend,
         long epoch,
-        Adapter adapter) {
+        Adapter adapter,
+        long staysAt) {
+    public static final long FIRST = Long.MAX_VALUE;
+
     /** Fits a write to a version of the aliases. Every copy of a request has to get the same for one version. Any thread may call. */
     public interface Adapter {
         Adapter NONE = (write, aliases, version) -> write;
@@ -52,7 +56,7 @@ public record Numbered(
             Sender sender,
             BooleanSupplier maySend,
             long epoch) {
-        this(producer, sequence, writes, deadlineNs, sender, maySend, epoch, Adapter.NONE);
+        this(producer, sequence, writes, deadlineNs, sender, maySend, epoch, Adapter.NONE, FIRST);
     }
 
     public Numbered(ProducerId producer, long sequence, List<Write> writes, long deadlineNs, Sender sender) {

@@ -11,6 +11,7 @@ import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
@@ -31,9 +32,14 @@ import java.util.function.Supplier;
  * <p>The question also gives every writer a {@link Notice}. A broken shard must stop no other, so one that does not answer is passed
  * over, if some writer's notices are complete and none has the sequence going there. A silent shard is <em>away</em>, and later
  * requests hardly wait for it, until it answers again.
+ *
+ * <p>A shard that has answered takes nothing under the sequence until a notice sends it there. Of two rivals that are sent at once, each
+ * may lift the other's bar, but then one of them has heard of the other, and asks that one's shards again.
  */
 final class SequenceCheck {
     private static final Duration WAIT_FOR_AWAY = Duration.ofMillis(20);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
     /** A shard that no request has missed for this long may be back. */
     private static final Duration AWAY_FOR = Duration.ofSeconds(1);
@@ -66,6 +72,7 @@ final class SequenceCheck {
         Round round = new Round(request, own);
         return round.askAll()
                 .thenCompose(asked -> round.awaitSuspects())
+                .thenCompose(answered -> round.askRivalsAgain())
                 .thenCompose(answered -> delivery.apply(new TreeMap<>(round.uses)))
                 .thenApply(done -> {
                     round.completeNotices();
@@ -73,16 +80,32 @@ final class SequenceCheck {
                 });
     }
 
+    /** Lifts the bars on the rest of a request of which a part is logged. If a message is lost, the next resend does. */
+    void admitRest(Numbered request, BitSet shards) {
+        Notice notice = new Notice(request.sequence(), shards.toLongArray(), false);
+        routes.get()
+                .writers()
+                .forEach(writer -> loop.detach(writers.apply(
+                        writer, new LastEntries(request.producer(), List.of(), UsedNames.NONE, null, notice))));
+    }
+
     /** The check of one request. */
     private final class Round {
         final Map<Integer, Last> uses = new TreeMap<>();
 
         private final Numbered request;
-        private final long[] own;
+        private final BitSet own;
+
+        /** What the next question says that the sequence is sent to. */
+        private long[] sentTo;
+
         private final BitSet silent = new BitSet();
 
         /** The shards that some writer has heard may have the sequence. */
         private final BitSet suspects = new BitSet();
+
+        /** The shards that some writer has heard are sent this very sequence. */
+        private final BitSet rivals = new BitSet();
 
         private final Set<Address> told = new LinkedHashSet<>();
         private final Set<Address> incomplete = new LinkedHashSet<>();
@@ -90,7 +113,8 @@ final class SequenceCheck {
 
         Round(Numbered request, BitSet own) {
             this.request = request;
-            this.own = own.toLongArray();
+            this.own = own;
+            this.sentTo = own.toLongArray();
             silent.set(0, routes.get().shards());
             silent.andNot(own);
         }
@@ -107,17 +131,61 @@ final class SequenceCheck {
             CompletableFuture<?> polled = CompletableFuture.allOf(
                     poll(awaited).run(deadlineNs),
                     loop.within(WAIT_FOR_AWAY, "asking a writer", poll(away).round(deadlineNs)));
-            routes.get().writers().stream()
-                    .filter(writer -> !told.contains(writer))
-                    .toList()
-                    .forEach(writer -> loop.detach(ask(writer, List.of())));
 
             CompletableFuture<Done> result = new CompletableFuture<>();
-            loop.after(polled, () -> {
+            loop.after(CompletableFuture.allOf(polled, tellOthers(deadlineNs)), () -> {
                 silent.stream().forEach(shard -> missedNs.put(shard, loop.nowNs()));
                 result.complete(Done.DONE);
             });
             return result;
+        }
+
+        /** It waits only for those with a shard of this request, since a rival has asked them. */
+        private CompletableFuture<?> tellOthers(long deadlineNs) {
+            List<Address> owners =
+                    owners().stream().filter(writer -> !told.contains(writer)).toList();
+            CompletableFuture<?> answered = tell(owners, deadlineNs);
+            routes.get().writers().stream()
+                    .filter(writer -> !told.contains(writer))
+                    .toList()
+                    .forEach(writer -> loop.detach(ask(writer, List.of())));
+            return own.cardinality() == routes.get().shards() ? Done.now() : answered;
+        }
+
+        private List<Address> owners() {
+            Routes known = routes.get();
+            return own.stream()
+                    .map(shard -> known.owners()[shard])
+                    .filter(owner -> owner >= 0)
+                    .distinct()
+                    .mapToObj(known.writers()::get)
+                    .toList();
+        }
+
+        /** It never fails. */
+        private CompletableFuture<Done> tell(List<Address> some, long deadlineNs) {
+            if (some.isEmpty()) {
+                return Done.now();
+            }
+            CompletableFuture<?> all = Futures.all(
+                    some.stream().map(writer -> ask(writer, List.of())).toList());
+            return loop.within(Duration.ofNanos(Math.max(1, deadlineNs - loop.nowNs())), "asking a writer", all)
+                    .handle((answers, silence) -> Done.DONE);
+        }
+
+        /** It lifts its own bars first and none after that, so two cannot both pass. The pause keeps them from barring each other for ever. */
+        CompletableFuture<?> askRivalsAgain() {
+            rivals.andNot(own);
+            if (rivals.isEmpty() || !uses.isEmpty()) {
+                return Done.now();
+            }
+            BitSet asked = (BitSet) rivals.clone();
+            return loop.sleep(Duration.ofNanos(loop.random().nextLong(LONGEST_PAUSE.toNanos())))
+                    .thenCompose(paused -> tell(owners(), request.deadlineNs()))
+                    .thenCompose(lifted -> {
+                        sentTo = new long[0];
+                        return poll(asked).run(request.deadlineNs());
+                    });
         }
 
         CompletableFuture<Done> awaitSuspects() {
@@ -170,7 +238,11 @@ final class SequenceCheck {
 
         private LastEntries question(List<Integer> shards, boolean complete) {
             return new LastEntries(
-                    request.producer(), shards, UsedNames.NONE, null, new Notice(request.sequence(), own, complete));
+                    request.producer(),
+                    shards,
+                    UsedNames.NONE,
+                    null,
+                    new Notice(request.sequence(), complete ? own.toLongArray() : sentTo, complete));
         }
 
         private void hear(Address writer, Notice heard) {
@@ -182,6 +254,7 @@ final class SequenceCheck {
                 suspects.or(silent);
             } else if (heard.sequence() == request.sequence()) {
                 suspects.or(BitSet.valueOf(heard.shards()));
+                rivals.or(BitSet.valueOf(heard.shards()));
             }
         }
 

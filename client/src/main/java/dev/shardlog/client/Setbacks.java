@@ -26,7 +26,8 @@ final class Setbacks {
                         .as(PACED);
             case HELD ->
                 Failure.retryable(
-                        name + " waits for the metadata to store a new index, a deletion or a change of aliases");
+                        name
+                                + " waits for the metadata to store a new index, a deletion or a change of aliases, or has heard of other content under this sequence");
             case MOVED -> Failure.retryable(name + " is changing writer");
             default -> Failure.retryable(name + " is delayed");
         };

@@ -272,7 +272,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                     if (appendFailure == null) {
                         Arrays.setAll(acks, place -> log(writes.get(place).shard(SHARDS), writes.get(place)));
                     }
-                    Appended appended = new Appended(writes, acks, new String[acks.length], inDoubt, appendFailure);
+                    Appended appended = new Appended(writes, acks, new String[acks.length], inDoubt, appendFailure, 0);
                     CompletableFuture<Appended> answer = new CompletableFuture<>();
                     heldAppends.add(() -> answer.complete(appended));
                     return holdAppends ? answer : completedFuture(appended);

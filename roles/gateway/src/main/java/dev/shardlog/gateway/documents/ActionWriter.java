@@ -76,6 +76,12 @@ final class ActionWriter {
         }
     }
 
+    /**
+     * @param hasExpired whether the producer turned out to have
+     * @param version as {@link Appended#version}
+     */
+    private record Logged(boolean hasExpired, long version) {}
+
     private final Loop loop;
     private final ClusterCalls cluster;
     private final DocumentClient documents;
@@ -145,7 +151,8 @@ final class ActionWriter {
                 .thenCompose(ready -> BulkParts.logInTurn(
                         request.items(),
                         () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(),
-                        part -> logOwn(state, request.with(part))))
+                        Numbered.FIRST,
+                        (part, staysAt) -> logOwn(state, request.with(part), staysAt)))
                 .thenCompose(logged -> findOutcomes(state, request))
                 .thenCompose(acks -> explainAbsence(deletes, request).thenApply(done -> acks));
     }
@@ -296,11 +303,12 @@ final class ActionWriter {
         return Names.isIndex(state, name) || Names.isAlias(state, name);
     }
 
-    private CompletableFuture<Boolean> logOwn(ClusterState state, Request request) {
+    private CompletableFuture<Long> logOwn(ClusterState state, Request request, long staysAt) {
         ProducerPool.Turn turn = producers.borrow();
         ProducerId seed = new ProducerId(turn.sequence(), loop.random().nextLong());
-        return log(request, turn.producer(), turn.sequence(), seed, keepingTermsApart(state))
-                .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
+        return log(request, turn.producer(), turn.sequence(), seed, keepingTermsApart(state), staysAt)
+                .whenComplete((logged, error) -> producers.giveBack(turn, error == null && logged.hasExpired()))
+                .thenApply(Logged::version);
     }
 
     private CompletableFuture<List<Ack>> writeKeyed(ClusterState state, Request request, IdempotencyKey key) {
@@ -356,7 +364,13 @@ final class ActionWriter {
 
     private CompletableFuture<List<Ack>> writeClaimed(
             ClusterState state, Request request, long hash, long claimMicros, Numbered.Adapter adapter) {
-        return log(request, ProducerId.claimed(hash, claimMicros), 1, new ProducerId(claimMicros, hash), adapter)
+        return log(
+                        request,
+                        ProducerId.claimed(hash, claimMicros),
+                        1,
+                        new ProducerId(claimMicros, hash),
+                        adapter,
+                        Numbered.FIRST)
                 .thenCompose(logged -> findOutcomes(state, request))
                 .thenCompose(acks -> documents.stateForWriting().thenApply(latest -> {
                     dateTerms(latest, request.items());
@@ -388,17 +402,22 @@ final class ActionWriter {
     }
 
     /**
-     * Gives each item an ack or a failure, and returns whether the producer turned out to have expired.
+     * Gives each item an ack or a failure.
      *
      * @param seed unique to the request, and the same for its resends; it makes the generated ids
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
-    private CompletableFuture<Boolean> log(
-            Request request, ProducerId producer, long sequence, ProducerId seed, Numbered.Adapter adapter) {
+    private CompletableFuture<Logged> log(
+            Request request,
+            ProducerId producer,
+            long sequence,
+            ProducerId seed,
+            Numbered.Adapter adapter,
+            long staysAt) {
         List<Item> items =
                 request.items().stream().filter(item -> item.failure == null).toList();
         if (items.isEmpty()) {
-            return completedFuture(false);
+            return completedFuture(new Logged(false, staysAt));
         }
         Numbered.Sender sender = request.key() == null ? Numbered.Sender.THIS_NODE : Numbered.Sender.ANY_NODE;
         return request.offload()
@@ -413,7 +432,8 @@ final class ActionWriter {
                                 sender,
                                 request.arrival().maySend(),
                                 0,
-                                adapter)))
+                                adapter,
+                                staysAt)))
                 .thenCompose(Function.identity())
                 .thenApply(appended -> {
                     Failure failure = appended.failure();
@@ -428,7 +448,7 @@ final class ActionWriter {
                             item.failure = whyUnacknowledged(request, appended, place);
                         }
                     }
-                    return failure != null && failure.kind() == Failure.Kind.GONE;
+                    return new Logged(failure != null && failure.kind() == Failure.Kind.GONE, appended.version());
                 });
     }
 

@@ -5,10 +5,10 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
-/** Logs a bulk that is too large for one request to the log, a part at a time and in order. */
+/** Logs a bulk that is too large for one request to the log, a part at a time and in order. A swap of an alias does not split it. */
 final class BulkParts {
     /** At least what a write's header, its conditions without an upsert, and a generated id take. */
     private static final int OVERHEAD_BYTES = 96;
@@ -21,13 +21,17 @@ final class BulkParts {
      * It fails only if the first part does, with nothing logged.
      *
      * @param hasTime whether another part may begin
-     * @param log gives each item an ack or a failure, or fails without logging any
+     * @param staysAt the version of the aliases that the parts so far were sent by
+     * @param log gives each item an ack or a failure, and returns that version anew. Or it fails without logging any
      */
     static CompletableFuture<Done> logInTurn(
-            List<Item> items, BooleanSupplier hasTime, Function<List<Item>, CompletableFuture<?>> log) {
+            List<Item> items,
+            BooleanSupplier hasTime,
+            long staysAt,
+            BiFunction<List<Item>, Long, CompletableFuture<Long>> log) {
         List<Item> part = items.subList(0, fitting(items));
         List<Item> rest = items.subList(part.size(), items.size());
-        return Done.now().thenCompose(ready -> log.apply(part)).thenCompose(logged -> {
+        return Done.now().thenCompose(ready -> log.apply(part, staysAt)).thenCompose(version -> {
             if (rest.isEmpty()) {
                 return Done.now();
             }
@@ -40,7 +44,7 @@ final class BulkParts {
                                 Failure.Kind.OVERLOADED,
                                 "the write is not in the log: those before it took too long")));
             }
-            return logInTurn(rest, hasTime, log).exceptionally(error -> refuse(rest, Failure.of(error)));
+            return logInTurn(rest, hasTime, version, log).exceptionally(error -> refuse(rest, Failure.of(error)));
         });
     }
 

@@ -128,6 +128,9 @@ public final class AliasFence {
         if (basis.aliases() < aliases.version()) {
             return Verdict.STALE;
         }
+        if (notices.bars(entry)) {
+            return Verdict.HELD;
+        }
         boolean waits = holdsAll
                 || basis.pending().overlaps(held)
                 || (!held.isEmpty() && entry.writesTo(held::contains))
@@ -218,7 +221,10 @@ public final class AliasFence {
             }
         }
         LastEntries.Notice notice = asked.notice();
+        List<Integer> barred = metadata.state().format() < SequenceNotices.BARS_LEVEL
+                ? List.of()
+                : found.stream().map(LastEntries.Last::shard).toList();
         return new LastEntries.Found(
-                aliases.version(), found, notice == null ? null : notices.take(asked.producer(), notice));
+                aliases.version(), found, notice == null ? null : notices.take(asked.producer(), notice, barred));
     }
 }

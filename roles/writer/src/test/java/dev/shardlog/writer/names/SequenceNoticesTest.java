@@ -7,6 +7,7 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SequenceNoticesTest {
@@ -20,7 +21,7 @@ class SequenceNoticesTest {
     }
 
     private Notice tell(ProducerId producer, long sequence, int shard) {
-        return notices.take(producer, new Notice(sequence, new long[] {1L << shard}, false));
+        return notices.take(producer, new Notice(sequence, new long[] {1L << shard}, false), List.of());
     }
 
     @Test

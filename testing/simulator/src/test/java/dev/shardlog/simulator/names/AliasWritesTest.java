@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -125,6 +126,34 @@ class AliasWritesTest {
                         .filter(place -> appended.acks()[place] == null)
                         .boxed()
                         .toList());
+    }
+
+    @Test
+    void theLaterPartsOfABulkStayWithItsFirstWhileThatIndexExists() {
+        scene.change(pointing("old"));
+        SimNode node = scene.world.start("gateway-3");
+        Router router = scene.clients.router(node);
+        long version = Numbered.FIRST;
+        List<Runnable> changes =
+                List.of(() -> {}, () -> scene.change(pointing("new")), () -> {}, () -> scene.change(deleting("old")));
+        List<String> went = new ArrayList<>();
+        for (Runnable change : changes) {
+            change.run();
+            List<Write> part = scene.writes(SHOP, 30);
+            Appended appended = scene.world.await(router.append(new Numbered(
+                    producer,
+                    went.size() + 1,
+                    part,
+                    node.nowNs() + PATIENCE.toNanos(),
+                    Numbered.Sender.THIS_NODE,
+                    () -> true,
+                    0,
+                    Numbered.Adapter.NONE,
+                    version)));
+            version = appended.version();
+            went.add(String.join("+", new TreeSet<>(indexesOf(part, appended.all()))));
+        }
+        assertThat(went).containsExactly("old", "old", "old", "new");
     }
 
     @Test

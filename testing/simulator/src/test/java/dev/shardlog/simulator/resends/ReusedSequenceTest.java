@@ -24,6 +24,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -171,6 +173,36 @@ class ReusedSequenceTest {
         scene.world.runFor(Duration.ofMillis(100));
 
         assertThat(append(3, loseTheFirstShard())).hasSize(1);
+    }
+
+    @Test
+    void ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged() {
+        Router other = scene.gateway("other");
+        append(first);
+        scene.world.await(
+                scene.persist(() -> other.appendNumbered(producer, 2, List.of(first), Duration.ofSeconds(2))));
+        Random random = new Random(1);
+        scene.world
+                .wires()
+                .setExtraDelay(message -> Duration.ofMillis(
+                        message.request() instanceof LastEntries || message.request() instanceof Append
+                                ? random.nextInt(20)
+                                : 0));
+
+        for (long next = 3; next < 103; next++) {
+            long sequence = next;
+            List<CompletableFuture<Boolean>> taken = new ArrayList<>();
+            int shard = random.nextInt(SHARDS);
+            for (Router router : List.of(gateway, other)) {
+                List<Write> writes = List.of(writeTo(shard));
+                taken.add(scene.persist(() -> router.appendNumbered(producer, sequence, writes, Duration.ofSeconds(2)))
+                        .handle((acks, error) -> error == null));
+                shard = (shard + 1 + random.nextInt(SHARDS - 1)) % SHARDS;
+            }
+            assertThat(taken.stream().map(scene.world::await))
+                    .as("sequence " + sequence)
+                    .containsExactlyInAnyOrder(true, false);
+        }
     }
 
     /** The writer that is left sees just what it would if the sequence were free. */
