@@ -109,8 +109,7 @@ class ConsoleTest {
         }
 
         private void signIn() {
-            find("#token").sendKeys(Served.TOKEN, Keys.ENTER);
-            awaitText("legend", "4 on brokers");
+            signInAndAwait("legend", "4 on brokers");
         }
 
         private void assertNothingWentWrong() {
@@ -355,6 +354,65 @@ class ConsoleTest {
             } finally {
                 thaw.complete(Done.DONE);
             }
+        }
+
+        @Test
+        void theSearchesOfAStoppedOrSilentNodeAreNotShownAsCurrent() {
+            served.change(cluster -> List.of("writer-1", "indexer-1")
+                    .forEach(node -> cluster.conditions.put(
+                            node,
+                            new Condition("", Map.of("searches_per_s", 20L, "indexer_p99_micros:indexer-1", 8000L)))));
+            signIn();
+            awaitText("search-now", "40 a second");
+            served.change(cluster -> cluster.down("indexer-1"));
+            awaitText("search-now", "20 a second");
+            assertThat(find("#copies").getText()).doesNotContain("8.0 ms");
+            CompletableFuture<Done> thaw = served.freeze();
+            try {
+                awaitText("health", "no answer");
+                assertThat(List.of("#search-now", "#rate-now", "#chain-facts"))
+                        .allMatch(figure -> find(figure).getText().equals("unknown"));
+            } finally {
+                thaw.complete(Done.DONE);
+            }
+        }
+
+        @Test
+        void aFinishedOrderWhoseShardsHaveFallenBackSaysSoAndTheHistoryHasDates() {
+            served.api.orderSwitch("objects", "0", 0).join();
+            served.change(cluster -> {
+                cluster.apply(new OrderCommand.Clear(1, List.of(0)));
+                cluster.fill(0, 5);
+                cluster.cut(0, "objects");
+                cluster.checkpoint(0);
+                cluster.apply(new OrderCommand.Steer(1, 0, OrderCommand.Steer.Turn.ADVANCE, ""));
+            });
+            signInAndAwait("plans", "done");
+            served.change(cluster -> {
+                cluster.fill(0, 5);
+                cluster.cut(0, "brokers");
+                cluster.checkpoint(0);
+            });
+            awaitText("plans", "0 of 1 shards");
+            assertThat(find("#plans .pill").getText()).isEqualToIgnoringCase("fallen back");
+            assertThat(find("#history td").getText()).containsPattern("\\d{4} \\d\\d:");
+        }
+
+        private void signInAndAwait(String id, String text) {
+            find("#token").sendKeys(Served.TOKEN, Keys.ENTER);
+            awaitText(id, text);
+        }
+
+        @Test
+        void aPageOfRejectionsThatCleanupHasTakenGivesWayToTheFirst() {
+            reject(150);
+            signIn();
+            awaitText("rejected", "sku-99");
+            find("#rejected-next").click();
+            awaitText("rejected", "sku-149");
+            served.change(cluster -> cluster.rejections.subList(20, 150).clear());
+            reject(20);
+            awaitText("rejected", "sku-19no");
         }
 
         @Test

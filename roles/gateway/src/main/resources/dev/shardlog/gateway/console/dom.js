@@ -56,6 +56,9 @@ export const wait = (micros) => `${(micros / 1000).toFixed(micros < 10_000 ? 1 :
 
 export const clock = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 
+export const dayAndClock = (millis) =>
+  `${new Date(millis).toLocaleDateString("en-GB", { dateStyle: "medium" })} ${clock(millis)}`;
+
 export function size(bytes) {
   const power = Math.floor((String(bytes).length - 1) / 3);
   return power === 0 ? `${bytes} B` : `${(bytes / 1000 ** power).toFixed(1)} ${"kMGTP"[power - 1]}B`;

@@ -4,7 +4,7 @@ import { call, hasToken, keepToken, signOut, whySignedOut } from "./api.js";
 import { drawCharts } from "./charts.js";
 import { byId, count, html, show } from "./dom.js";
 import { drawSearch, onPageTurn } from "./search.js";
-import { drawChain, drawGrid, onChoice } from "./shards.js";
+import { clearChain, drawChain, drawGrid, onChoice } from "./shards.js";
 import { drawPlans, onAction } from "./switching.js";
 import { drawHistory, drawTables } from "./tables.js";
 
@@ -36,7 +36,11 @@ function showSilence(why) {
   byId("board").classList.add("stale");
   byId("mirror").textContent = "";
   if (latest !== null) {
-    drawTables({ ...latest, confirmed: false });
+    latest = { ...latest, confirmed: false };
+    drawCharts(latest, history);
+    drawSearch(latest);
+    drawTables(latest);
+    clearChain("unknown");
   }
   showHealth("red", "no answer", [`This node does not answer${why}. Any writer or indexer serves this page.`]);
 }

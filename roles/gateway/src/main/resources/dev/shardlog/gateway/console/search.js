@@ -15,7 +15,10 @@ let shownFrom;
 let nextFrom;
 
 function figureOfAll({ nodes, confirmed }, name) {
-  return confirmed ? nodes.map(({ figures }) => figures[name]).filter((value) => value !== undefined) : [];
+  return nodes
+    .filter(({ liveness }) => confirmed && liveness === "up")
+    .map(({ figures }) => figures[name])
+    .filter((value) => value !== undefined);
 }
 
 function describeTraffic(status) {
@@ -41,7 +44,7 @@ function copiesOf(status) {
         partition: id,
         trouble: liveness !== "up" ? liveness : replica.caught_up ? "" : node.waiting_for || "catching up",
         lag: liveness === "up" ? node.figures.lag_millis : undefined,
-        p99: Math.max(0, ...figureOfAll(status, `indexer_p99_micros:${replica.indexer}`)),
+        p99: liveness === "up" ? Math.max(0, ...figureOfAll(status, `indexer_p99_micros:${replica.indexer}`)) : 0,
       };
     }),
   );
@@ -79,6 +82,12 @@ async function drawRejected(total) {
   try {
     const from = shownFrom === undefined ? "" : `&from=${shownFrom}`;
     const { rejections, next } = await call("GET", `/_log/rejections?limit=${LISTED_REJECTIONS}${from}`);
+    if (rejections.length === 0 && shownFrom !== undefined) {
+      // Cleanup has taken this page.
+      shownFrom = undefined;
+      listedAt = -1;
+      return drawRejected(total);
+    }
     nextFrom = next;
     Object.assign(byId("rejected-next"), {
       hidden: next === shownFrom,

@@ -92,7 +92,7 @@ export function drawGrid(status) {
   );
 }
 
-function clearChain(why) {
+export function clearChain(why) {
   byId("chain-title").textContent = `Chain of shard ${chosen}`;
   byId("chain-facts").textContent = why;
   byId("earlier").hidden = true;

@@ -148,6 +148,10 @@ function planCard(status, plan) {
   ];
   const filled = html("div", { class: plan.state === "rolled_back" ? "yellow" : tint(status, plan.to) });
   filled.style.width = `${(100 * plan.arrived) / Math.max(1, plan.shards)}%`;
+  const [style, label] =
+    plan.state === "done" && plan.arrived < plan.shards
+      ? ["yellow", "fallen back"]
+      : [plan.state, plan.state.replace("_", " ")];
   return html(
     "div",
     { class: "plan" },
@@ -155,7 +159,7 @@ function planCard(status, plan) {
       "div",
       { class: "heading" },
       html("h3", {}, `Order ${plan.order} to ${plan.to}`),
-      html("span", { class: `pill ${plan.state}` }, plan.state.replace("_", " ")),
+      html("span", { class: `pill ${style}` }, label),
     ),
     html("div", { class: "bar" }, filled),
     html("p", { class: "quiet" }, describe(plan)),

@@ -1,6 +1,6 @@
 // The nodes, the consumers and the history.
 
-import { byId, clock, count, html, show, size, wait } from "./dom.js";
+import { byId, count, dayAndClock, html, show, size, wait } from "./dom.js";
 
 function dot({ name, liveness, waiting_for }, confirmed) {
   if (!confirmed) {
@@ -14,14 +14,14 @@ function dot({ name, liveness, waiting_for }, confirmed) {
   });
 }
 
-function describeLayout({ partitions }) {
+function describeLayout({ layout: { partitions }, confirmed }) {
   if (partitions.length === 0) {
     return "";
   }
   const copies = partitions.map(({ replicas }) => replicas.filter(({ state }) => state !== "joining").length);
   const [least, most] = [Math.min(...copies), Math.max(...copies)];
   const documents = partitions.reduce((sum, partition) => sum + partition.documents, 0);
-  const known = partitions.some(({ unreported }) => unreported) ? "unknown" : count(documents);
+  const known = !confirmed || partitions.some(({ unreported }) => unreported) ? "unknown" : count(documents);
   const replicas = least === most ? most : `${least} to ${most}`;
   return `Partitions: ${partitions.length}. Replicas of each: ${replicas}. Documents: ${known}.`;
 }
@@ -39,7 +39,7 @@ function indexerLag({ nodes, confirmed }, name) {
 }
 
 export function drawTables(status) {
-  byId("layout").textContent = describeLayout(status.layout);
+  byId("layout").textContent = describeLayout(status);
   show(
     byId("nodes"),
     [...Map.groupBy(status.nodes, ({ role }) => role)].flatMap(([role, nodes]) => [
@@ -80,7 +80,7 @@ export function drawHistory(history) {
         html(
           "tr",
           {},
-          html("td", { class: "quiet whole", title: new Date(at / 1000).toISOString() }, clock(at / 1000)),
+          html("td", { class: "quiet whole", title: new Date(at / 1000).toISOString() }, dayAndClock(at / 1000)),
           html("td", { class: "whole" }, by),
           html("td", {}, order > 0 ? `#${order} ${what}` : what),
         ),
