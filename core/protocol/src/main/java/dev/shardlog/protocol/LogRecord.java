@@ -44,6 +44,9 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** From these on, a write gets new fields only while they fit the smallest heap of the writers and indexers. */
     public static final int HEAP_BOUND_FIELDS_RULES = 6;
 
+    /** From these on, a template for objects that makes a point or a completion also takes an array, such as [lon, lat]. */
+    public static final int WHOLE_ARRAYS_RULES = 7;
+
     /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
     public static final int LATEST_RULES = 7;
 

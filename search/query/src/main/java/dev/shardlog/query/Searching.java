@@ -263,7 +263,7 @@ public final class Searching {
                 });
     }
 
-    private static boolean isPastALimit(Failure failure) {
+    static boolean isPastALimit(Failure failure) {
         return failure.kind() == Failure.Kind.INVALID || failure.kind() == Failure.Kind.TOO_LARGE;
     }
 
@@ -283,15 +283,15 @@ public final class Searching {
     private CompletableFuture<JsonReply> collate(Run run, Result result, JsonReply first, long startNs) {
         Suggestions asked = result.request().suggestions();
         Map<String, Collate> collates = asked == null ? Map.of() : asked.collates(run.parameters.typedKeys());
-        return collates.isEmpty()
-                ? completedFuture(first)
-                : followUp(
-                        run,
-                        result,
-                        SearchRequest::parse,
-                        startNs,
-                        request ->
-                                new Collation(first, collates, result.caller().memory()));
+        if (collates.isEmpty()) {
+            return completedFuture(first);
+        }
+        Offload offload = run.work.offload();
+        List<Mapping> indexes = requireNonNull(run.work.searched().get());
+        return offload.run(() ->
+                        new Collation(first, collates, indexes, result.caller().memory()))
+                .thenCompose(collation ->
+                        collation.run(offload, body -> searchAgain(run, result, SearchRequest::parse, startNs, body)));
     }
 
     private CompletableFuture<JsonReply> detailOptions(Run run, Result result, JsonReply first, long startNs) {
@@ -312,18 +312,21 @@ public final class Searching {
     private CompletableFuture<JsonReply> followUp(
             Run run, Result result, Parser parse, long startNs, Function<JsonNode, FollowUp> ofRequest) {
         Offload offload = run.work.offload();
-        SearchParameters parameters = run.parameters.only(SearchParameters.FOR_FOLLOW_UP);
         return offload.run(() -> {
                     FollowUp second = ofRequest.apply(run.parameters.over(Json.read(run.body)));
                     return Map.entry(second, second.search());
                 })
-                .thenCompose(second -> search(
-                                new Run(run.names, parameters, second.getValue(), own -> {}, parse, run.pin, run.work),
-                                startNs)
-                        .thenCompose(found -> {
-                            found.lagMillis().ifPresent(result.caller().lagMillis()::accumulate);
-                            return offload.run(() -> second.getKey().join(found));
-                        }));
+                .thenCompose(second -> searchAgain(run, result, parse, startNs, second.getValue())
+                        .thenCompose(found -> offload.run(() -> second.getKey().join(found))));
+    }
+
+    private CompletableFuture<JsonReply> searchAgain(Run run, Result first, Parser parse, long startNs, byte[] body) {
+        SearchParameters parameters = run.parameters.only(SearchParameters.FOR_FOLLOW_UP);
+        return search(new Run(run.names, parameters, body, own -> {}, parse, run.pin, run.work), startNs)
+                .thenApply(found -> {
+                    found.lagMillis().ifPresent(first.caller().lagMillis()::accumulate);
+                    return found;
+                });
     }
 
     private CompletableFuture<SearchReply> word(Result result, long startNs) {

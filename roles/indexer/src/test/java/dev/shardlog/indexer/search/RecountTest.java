@@ -13,6 +13,8 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -92,6 +94,48 @@ class RecountTest {
 
         assertThat(inner.at("/buckets/0/doc_count").intValue()).isEqualTo(40);
         assertThat(inner.get("doc_count_error_upper_bound").intValue()).isEqualTo(6);
+    }
+
+    @Test
+    void theBoundOfAFacetOfNestedObjectsCountsObjects() {
+        rig.create(
+                "sizes",
+                "{\"brand\":{\"type\":\"keyword\"},\"parts\":{\"type\":\"nested\",\"properties\":{\"n\":{\"type\":\"long\"}}}}");
+        String parts = String.join(",", Collections.nCopies(50, "{\"n\":1}"));
+        int[] written = new int[4];
+        for (int id = 0; Arrays.stream(written).anyMatch(count -> count < 5); id++) {
+            int shard = Write.delete("sizes", "" + id).shard(4);
+            if (written[shard] < 5) {
+                // The first shard's commonest brand is another.
+                String brand = shard == 0 && written[shard] < 3 ? "local" : "best";
+                rig.append(Write.upsert("sizes", "" + id, "{\"brand\":\"" + brand + "\",\"parts\":[" + parts + "]}"));
+                written[shard]++;
+            }
+        }
+        rig.refresh("sizes");
+        String search = "{'aggs':{'a':{'terms':{'field':'brand','size':1,'shard_size':1},"
+                + "'aggs':{'p':{'nested':{'path':'parts'},'aggs':{'b':{'terms':{'field':'parts.n'}}}}}}}}";
+
+        JsonNode inner = rig.search("sizes", search.replace('\'', '"')).at("/aggregations/a/buckets/0/p/b");
+
+        assertThat(inner.at("/buckets/0/doc_count").longValue()).isEqualTo(15 * 50);
+        assertThat(inner.get("doc_count_error_upper_bound").longValue()).isGreaterThanOrEqualTo(2 * 50);
+    }
+
+    @Test
+    void theLeastLongIsAGroupOfItsOwn() {
+        rig.create("families", "{\"family\":{\"type\":\"long\"},\"rank\":{\"type\":\"long\"}}");
+        for (int rank = 0; rank < 60; rank++) {
+            String family = List.of("null", "" + Long.MIN_VALUE, "7").get(rank / 20);
+            rig.append(Write.upsert("families", "" + rank, "{\"rank\":" + rank + ",\"family\":" + family + "}"));
+        }
+        rig.refresh("families");
+        String search = "{'sort':['rank'],'collapse':{'field':'family','inner_hits':{'name':'all'}}}";
+
+        assertThat(rig.search("families", search.replace('\'', '"')).at("/hits/hits"))
+                .extracting(hit -> hit.get("_id").asString() + " " + hit.at("/fields/family/0") + " "
+                        + hit.at("/inner_hits/all/hits/total/value"))
+                .containsExactly("0  20", "20 " + Long.MIN_VALUE + " 20", "40 7 20");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
@@ -7,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -182,7 +185,7 @@ public final class IndexDefinition {
      * What {@code date_detection} and the templates make of the fields that a document's values suggest. If regular expressions make that
      * slow, it gives only the first fields. The write then waits for those, and gets the rest in later turns.
      */
-    Map<String, Field> shape(Map<String, Field> guesses, Set<String> mapped) {
+    Map<String, Field> shape(Map<String, Field> guesses, Set<String> arrays, Set<String> mapped) {
         if (templates.isEmpty() && detectsDates) {
             return guesses;
         }
@@ -205,9 +208,11 @@ public final class IndexDefinition {
             } else if (hasPlace && !shaped.containsKey(path)) {
                 steps += (long) states * path.length();
                 Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
-                templates.stream()
-                        .flatMap(template -> Stream.ofNullable(template.fieldsFor(path, usual)))
-                        .findFirst()
+                (arrays.contains(path)
+                                ? fromTemplate(path, Field.of(FieldType.OBJECT))
+                                : Optional.<Map<String, Field>>empty())
+                        .filter(IndexDefinition::takesWholeArrays)
+                        .or(() -> fromTemplate(path, usual))
                         .orElse(Map.of("", usual))
                         .forEach((rest, field) -> {
                             if (shaped.size() < Mapping.MAX_FIELDS) {
@@ -217,5 +222,21 @@ public final class IndexDefinition {
             }
         }
         return shaped;
+    }
+
+    public boolean hasTemplates() {
+        return !templates.isEmpty();
+    }
+
+    private Optional<Map<String, Field>> fromTemplate(String path, Field guess) {
+        return templates.stream()
+                .flatMap(template -> Stream.ofNullable(template.fieldsFor(path, guess)))
+                .findFirst();
+    }
+
+    /** As in OpenSearch, an array is first offered to the templates for objects, and only these types take it. */
+    private static boolean takesWholeArrays(Map<String, Field> fields) {
+        FieldType type = requireNonNull(fields.get("")).type();
+        return type == FieldType.GEO_POINT || type == FieldType.COMPLETION;
     }
 }

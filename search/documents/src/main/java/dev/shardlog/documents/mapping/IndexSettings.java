@@ -73,12 +73,17 @@ public final class IndexSettings {
         }
     }
 
+    /** The slow log's thresholds among the settings of a request, which may be missing. */
+    public static Map<String, String> slowSearchesIn(JsonNode request) {
+        return request.isMissingNode() ? Map.of() : slowSearchesOf(changed(Json.object(), request));
+    }
+
     static Map<String, String> slowSearchesOf(ObjectNode flat) {
         Map<String, String> thresholds = new LinkedHashMap<>();
         for (String level : List.of("warn", "info", "debug", "trace")) {
             JsonNode given = flat.path(PREFIX + "search.slowlog.threshold.query." + level);
-            if (given.isString()) {
-                thresholds.put(level, given.asString());
+            if (!given.isMissingNode()) {
+                thresholds.put(level, given.isString() ? given.asString() : given.toString());
             }
         }
         return thresholds.isEmpty() ? Map.of() : Collections.unmodifiableMap(thresholds);

@@ -188,11 +188,11 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
     }
 
     /** The fields to add for a document whose values suggest these. */
-    public Map<String, Field> shape(Map<String, Field> guesses) {
+    public Map<String, Field> shape(Map<String, Field> guesses, Set<String> arrays) {
         if (guesses.isEmpty()) {
             return guesses;
         }
-        Map<String, Field> shaped = definition.shape(guesses, fields.keySet());
+        Map<String, Field> shaped = definition.shape(guesses, arrays, fields.keySet());
         return mayIgnoreMore()
                         || shaped.values().stream()
                                 .noneMatch(field -> field.options().late())

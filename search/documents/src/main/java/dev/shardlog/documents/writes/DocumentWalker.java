@@ -14,9 +14,11 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,10 @@ public final class DocumentWalker {
     private final Sink sink;
     private final int rules;
     private final Map<String, Field> missing = new LinkedHashMap<>();
+
+    /** The missing paths whose first value is an array. */
+    private final Set<String> arrays = new HashSet<>();
+
     private int newFields;
     private boolean ignoredLate;
 
@@ -127,7 +133,7 @@ public final class DocumentWalker {
             unaware.agreed = rules >= LogRecord.STEADY_VERDICTS_RULES ? mapping : null;
             var _ = walk(unaware, document);
         }
-        return mapping.shape(guesses);
+        return mapping.shape(guesses, walker.arrays);
     }
 
     /** Gives a sink the values of a document that has been applied, and returns what the mapping lacks: nothing. */
@@ -222,6 +228,13 @@ public final class DocumentWalker {
                 if (field != null && isPoint(field)) {
                     points(path, field, parser);
                     return;
+                }
+                if (field == null
+                        && rules >= LogRecord.WHOLE_ARRAYS_RULES
+                        && mapping.definition().hasTemplates()
+                        && !missing.containsKey(path)
+                        && arrays.size() < Mapping.MAX_FIELDS) {
+                    arrays.add(path);
                 }
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     value(path, parser);

@@ -70,7 +70,12 @@ final class CollapsedHits implements HitCollector {
             levels.add(Level.of(order, sorting, next, itsMatcher));
         }
         levels.add(Level.ofTies(next));
-        levels.add(Level.of(grouping, sorting, next, itsMatcher));
+        Level groups = Level.of(grouping, sorting, next, itsMatcher);
+        if (!grouping.column().hasTerms()) {
+            SortOrder present = new SortOrder(grouping.by(), grouping.column(), false, false, 0);
+            groups = new NumberGroups(groups, Level.of(present, sorting, next, itsMatcher));
+        }
+        levels.add(groups);
     }
 
     @Override
@@ -99,11 +104,12 @@ final class CollapsedHits implements HitCollector {
         }
         for (int i = 0; i < count; i++) {
             long group = ranks[levels.size() - 1][i];
-            long[] leader = leaders.get(group);
+            boolean isExact = levels.getLast().isExact(group);
+            long[] leader = isExact ? leaders.get(group) : null;
             if (leader != null && isBehind(i, leader, leader.length)) {
                 continue;
             }
-            if (levels.getLast().isExact(group) && leaders.size() < MOST_REMEMBERED_GROUPS) {
+            if (isExact && leaders.size() < MOST_REMEMBERED_GROUPS) {
                 int place = i;
                 leaders.put(
                         group,

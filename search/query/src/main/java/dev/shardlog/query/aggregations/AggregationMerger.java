@@ -1,5 +1,6 @@
 package dev.shardlog.query.aggregations;
 
+import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.model.SearchMemory;
 import java.util.BitSet;
@@ -137,6 +138,11 @@ public final class AggregationMerger {
         unseen += lacking;
         fill(bucket, children, sum);
         unseen -= lacking;
+    }
+
+    /** The same for the bucket of the nested objects of those in hand, each of which may have as many as a document can. */
+    void fillNested(ObjectNode bucket, List<Aggregation> children, MergedBucket sum) {
+        fill(bucket, children, sum, Math.min(unseen, Integer.MAX_VALUE) * (NestedObjects.MOST - 1));
     }
 
     long unseen() {

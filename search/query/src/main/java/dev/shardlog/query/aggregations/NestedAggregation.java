@@ -49,6 +49,11 @@ public record NestedAggregation(String path, boolean reverse) implements Aggrega
 
     @Override
     public void merge(AggregationMerger merger, ObjectNode json, List<Aggregation> children, List<Partial> parts) {
-        merger.fill(json, children, MergedBucket.byKey(parts).getOrDefault(Key.of(0), MergedBucket.NOTHING));
+        MergedBucket sum = MergedBucket.byKey(parts).getOrDefault(Key.of(0), MergedBucket.NOTHING);
+        if (reverse) {
+            merger.fill(json, children, sum);
+        } else {
+            merger.fillNested(json, children, sum);
+        }
     }
 }

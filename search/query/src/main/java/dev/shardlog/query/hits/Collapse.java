@@ -20,6 +20,9 @@ import tools.jackson.databind.node.ObjectNode;
 public record Collapse(SortOrder group, boolean expands) {
     private static final Key NONE = Key.of(Long.MIN_VALUE);
 
+    /** The group of the least long, which its number alone would not tell from {@link #NONE}. */
+    public static final Key LEAST = new Key(Long.toString(Long.MIN_VALUE), Long.MIN_VALUE);
+
     static Collapse parse(List<Mapping> mappings, JsonNode search, List<SortOrder> sort) {
         JsonNode options = search.get("collapse");
         Json.allow("collapse", options, "field", "inner_hits", "max_concurrent_group_searches");
@@ -43,7 +46,7 @@ public record Collapse(SortOrder group, boolean expands) {
         if (!key.equals(NONE)) {
             json.withObjectProperty("fields")
                     .putArray(group.column().path())
-                    .add(group.column().render(key));
+                    .add(group.column().render(key.equals(LEAST) ? Key.of(key.number()) : key));
         }
     }
 }

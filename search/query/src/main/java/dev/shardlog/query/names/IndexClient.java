@@ -130,7 +130,14 @@ public final class IndexClient {
                     : Json.object();
 
             Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
-            return create(index, state -> IndexTemplates.declare(state, index, json), targets);
+            return create(
+                    index,
+                    state -> {
+                        Declaration declared = IndexTemplates.declare(state, index, json);
+                        SlowLogSettings.check(json.path("settings"));
+                        return declared;
+                    },
+                    targets);
         });
     }
 
@@ -260,10 +267,11 @@ public final class IndexClient {
                 state -> access.mappings.requireAll(state, Names.indexes(state, expression));
         return find(expression)
                 .thenApply(found -> Json.read(request))
-                .thenCompose(json -> declare(
-                        indexes,
-                        mapping -> awaitAnalysedFields(mapping, json),
-                        mapping -> Declaration.ofSettings(mapping, json)));
+                .thenCompose(json -> declare(indexes, mapping -> awaitAnalysedFields(mapping, json), mapping -> {
+                    Declaration declared = Declaration.ofSettings(mapping, json);
+                    SlowLogSettings.check(json.has("settings") ? json.get("settings") : json);
+                    return declared;
+                }));
     }
 
     /** An acknowledged write may be about to make a field that these settings would index in another way. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.IndexDefinition;
 import dev.shardlog.documents.mapping.IndexTemplates;
 import dev.shardlog.documents.values.Json;
@@ -25,9 +26,11 @@ public record TemplateClient(
     public CompletableFuture<JsonReply> put(String name, byte[] request, boolean onlyIfAbsent) {
         return documents.access.begin().thenCompose(ready -> {
             JsonNode body = Json.read(request);
+            Declaration declared = kind.check(body);
+            SlowLogSettings.check((kind == IndexTemplates.LEGACY ? body : body.path("template")).path("settings"));
             return documents
                     .analysis
-                    .verify(kind.check(body).analysesBeyond(IndexDefinition.NONE), token)
+                    .verify(declared.analysesBeyond(IndexDefinition.NONE), token)
                     .thenCompose(verified -> commit(state -> kind.put(state, name, body, onlyIfAbsent)));
         });
     }

@@ -20,7 +20,7 @@ public record BoolPrefix(Match match, @Nullable Shingles shingles) implements Qu
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
-        Field field = path.equals("_id") ? null : fields.leaf(path);
+        Field field = options.fieldAt(fields, path);
         if (field != null && options.cutsValuesOf(field)) {
             return new BoolPrefix(Match.ofValues(fields, path, field, options, true), null);
         }

@@ -312,6 +312,14 @@ final class FieldQueries {
                 && (field.indexed() || field.docValues());
     }
 
+    /** Whether it is mapped, as a point is, in a way that no text can be sought in. */
+    boolean takesNoText(String path) {
+        Field field = field(path);
+        return field != null
+                && field.type() != FieldType.COMPLETION
+                && (field.type().isSpecial() || (!field.indexed() && !field.docValues()));
+    }
+
     /** Null if no document can have a value there. */
     @Nullable
     Field leaf(String path) {

@@ -79,6 +79,12 @@ record MatchOptions(
                 Json.flag(options, "lenient", lenient));
     }
 
+    /** Null for {@code _id}, for a field that no document has, and for one that a lenient query passes over. */
+    @Nullable
+    Field fieldAt(FieldQueries fields, String path) {
+        return path.equals("_id") || (lenient && fields.takesNoText(path)) ? null : fields.leaf(path);
+    }
+
     Analysis analysisOf(FieldQueries fields, Field field) {
         return fields.analysis()
                 .light(
@@ -99,7 +105,7 @@ record MatchOptions(
 
     /** Unless an analyser is named, a field that is not text is searched for the whole text. */
     Query onField(FieldQueries fields, String path, Function<Analysis, Query> onText) {
-        Field field = path.equals("_id") ? null : fields.leaf(path);
+        Field field = fieldAt(fields, path);
         if (field != null && field.type() == FieldType.TEXT) {
             return onText.apply(analysisOf(fields, field));
         }

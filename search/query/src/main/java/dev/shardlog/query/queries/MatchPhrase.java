@@ -31,7 +31,7 @@ public record MatchPhrase(
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
-        Field field = path.equals("_id") ? null : fields.leaf(path);
+        Field field = options.fieldAt(fields, path);
         if (field != null
                 && options.cutsValuesOf(field)
                 && options.wordsIn(fields, field).size() > 1) {

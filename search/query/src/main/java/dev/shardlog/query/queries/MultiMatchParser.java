@@ -52,7 +52,7 @@ final class MultiMatchParser {
         // As in OpenSearch, fields are blended only if their analysers have the same name.
         Map<String, List<Match.Weighted>> blended = new LinkedHashMap<>();
         boosts(patterns).forEach((path, boost) -> {
-            Field field = path.equals("_id") ? null : fields.leaf(path);
+            Field field = match.fieldAt(fields, path);
             if (type == Type.CROSS_FIELDS
                     && field != null
                     && (field.type() == FieldType.TEXT || match.cutsValuesOf(field))) {

@@ -20,7 +20,7 @@ public record PhrasePrefix(MatchPhrase phrase, int maxExpansions) implements Que
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options, JsonNode json) {
-        Field field = fields.leaf(path);
+        Field field = options.lenient() && fields.takesNoText(path) ? null : fields.leaf(path);
         if (field != null && field.type() != FieldType.TEXT && !options.lenient()) {
             throw Failure.invalid("a phrase prefix needs a text field, but [" + path + "] is a "
                     + field.type().label());

@@ -60,6 +60,9 @@ final class FieldTypes implements RowSink {
     /** Those that are objects in some rows only. Their type has to be declared, or whichever row is applied first decides it. */
     private final Set<String> contested = new HashSet<>();
 
+    /** Those whose first value is an array. */
+    private final Set<String> arrays = new HashSet<>();
+
     private final Map<String, NumericShapes> shapes = new HashMap<>();
 
     /** By path, the first value that is neither a number nor a date. */
@@ -90,6 +93,10 @@ final class FieldTypes implements RowSink {
             return chosen;
         }
         return spelledAsDouble.contains(path) ? Field.DYNAMIC_DOUBLE : Field.DYNAMIC_LONG;
+    }
+
+    Set<String> arrays() {
+        return arrays;
     }
 
     boolean hasBothSpellings(String path) {
@@ -199,6 +206,9 @@ final class FieldTypes implements RowSink {
         switch (parser.currentToken()) {
             case VALUE_NULL -> {}
             case START_ARRAY -> {
+                if (!paths.containsKey(path) && arrays.size() < Mapping.MAX_FIELDS) {
+                    arrays.add(path);
+                }
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     if (parser.hasToken(JsonToken.START_ARRAY) && paths.containsKey(path)) {
                         doubts.putIfAbsent(

@@ -43,9 +43,9 @@ final class LoadPlan {
         Map<String, Field> longs = new LinkedHashMap<>(spelled);
         longs.replaceAll(
                 (path, field) -> field.dynamicNumber() && types.hasBothSpellings(path) ? Field.DYNAMIC_LONG : field);
-        Map<String, Field> ifLongsCameFirst = index.shape(longs);
+        Map<String, Field> ifLongsCameFirst = index.shape(longs, types.arrays());
 
-        Map<String, Field> shaped = new LinkedHashMap<>(index.shape(spelled));
+        Map<String, Field> shaped = new LinkedHashMap<>(index.shape(spelled, types.arrays()));
         shaped.replaceAll((path, field) -> {
             if (!field.dynamicNumber()) {
                 return field;
