@@ -75,6 +75,10 @@ public final class WriteRules {
         if (isPlainIndexName(index)) {
             return;
         }
+        if (!UTF_8.newEncoder().canEncode(index)) {
+            throw Failure.invalid("an index's or alias's name must be valid Unicode")
+                    .as("invalid_index_name_exception");
+        }
         if (!INDEX_NAME.matcher(index).matches()
                 || FORBIDDEN_IN_INDEX.matcher(index).find()
                 || index.getBytes(UTF_8).length > Limits.INDEX_NAME_BYTES) {

@@ -43,4 +43,10 @@ class WriteRulesTest {
         assertThatThrownBy(() -> ShardSet.parse("3-16", 16)).hasMessageContaining("within shards 0-15");
         assertThatThrownBy(() -> ShardSet.parse("1,,2", 16)).hasMessageContaining("not a list of shards");
     }
+
+    @Test
+    void aNameMustBeValidUnicode() {
+        WriteRules.checkIndex("shop\ud83d\ude00");
+        assertThatThrownBy(() -> WriteRules.checkIndex("shop\ud83d")).hasMessageContaining("valid Unicode");
+    }
 }

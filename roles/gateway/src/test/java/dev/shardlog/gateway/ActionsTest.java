@@ -156,6 +156,8 @@ class ActionsTest {
         served.send("PUT", "/things", "{'settings':{'sort.field':'n'}}").isRefusal(400, "[sort.field]");
         served.send("DELETE", "/thing*", "").isRefusal(400, "pattern");
         served.send("POST", "/_log/_rejections", "{'acks':[{'shard':0}]}").isRefusal(400, "'position'");
+        served.send("POST", "/_log/_rejections", "{'acks':[{'shard':0,'position':" + Long.MAX_VALUE + "}]}")
+                .isRefusal(400, "'position'");
 
         assertThat(served.<List<String>>look(cluster -> cluster.numbersSent)).isEmpty();
     }

@@ -239,7 +239,8 @@ public final class ActionEndpoints {
                 .map(ack -> {
                     if (!ack.path("shard").isInt()
                             || !ack.path("position").canConvertToLong()
-                            || ack.get("position").longValue() < 0) {
+                            || ack.get("position").longValue() < 0
+                            || ack.get("position").longValue() == Long.MAX_VALUE) {
                         throw Failure.invalid("each ack needs a 'shard' and a 'position'");
                     }
                     return new Ack(

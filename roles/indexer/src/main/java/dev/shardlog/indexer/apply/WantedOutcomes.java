@@ -47,7 +47,7 @@ public final class WantedOutcomes {
         this.found = new Outcome[slots.length];
         this.floors = new long[slotCount];
         for (int place = 0; place < slots.length; place++) {
-            floors[slots[place]] = Math.max(floors[slots[place]], positions[place] + 1);
+            floors[slots[place]] = Math.max(floors[slots[place]], Math.min(positions[place], Long.MAX_VALUE - 1) + 1);
         }
     }
 

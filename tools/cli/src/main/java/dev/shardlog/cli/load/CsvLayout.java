@@ -37,6 +37,10 @@ record CsvLayout(
         Quotes quotes = options.quotes();
         char delimiter = delimiterOf(start, options);
         List<Row> rows = sample(start, delimiter, quotes);
+        if (rows.isEmpty() && isCut(start) && start.lines().count() == 1) {
+            throw new Unreadable(
+                    "its first line has over " + DocumentFile.START_CHARS + " characters, which no header may have");
+        }
         if (options.headerLine() > 0) {
             for (int i = 0; i < rows.size(); i++) {
                 if (rows.get(i).line() == options.headerLine()) {
@@ -220,10 +224,17 @@ record CsvLayout(
                         .getKey();
     }
 
+    private static boolean isCut(String start) {
+        return start.length() == DocumentFile.START_CHARS && !start.endsWith("\n");
+    }
+
     private static List<Row> sample(String start, char delimiter, Quotes quotes) {
         List<Row> rows = new ArrayList<>();
         try {
             CsvCells.forEachRow(new StringReader(start), delimiter, quotes, false, rows::add);
+            if (isCut(start) && !rows.isEmpty()) {
+                rows.removeLast();
+            }
         } catch (Unreadable cutOff) {
             // The sample may end inside a quote, or the delimiter be wrong. The rows so far are the evidence.
         }

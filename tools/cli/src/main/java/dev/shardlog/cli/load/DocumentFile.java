@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.exc.JacksonIOException;
@@ -28,6 +29,9 @@ import tools.jackson.core.exc.JacksonIOException;
 /** A file of JSON Lines, a JSON array or CSV, gzipped or not. */
 public final class DocumentFile implements Rows {
     private static final int BUFFER = 1 << 16;
+
+    /** How much of a file's start settles its layout. */
+    static final int START_CHARS = 4 * BUFFER;
 
     /** XML, HTML, PDF, SQL and JSON, all of which have commas. */
     private static final Pattern NO_TABLE =
@@ -153,9 +157,8 @@ public final class DocumentFile implements Rows {
 
     private String start() throws IOException {
         try (Reader text = open()) {
-            // A buffered reader goes on until the array is full, for as long as a file has more to give.
-            char[] chars = new char[4 * BUFFER];
-            return new String(chars, 0, Math.max(0, text.read(chars)));
+            char[] chars = new char[START_CHARS];
+            return new String(chars, 0, IOUtils.read(text, chars));
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Reads a file as far as an interrupted load got, finishes that load's last request, and checks that the index still has its rows. */
 final class EarlierRun {
@@ -26,6 +27,8 @@ final class EarlierRun {
     private static final String CAUGHT_UP = "caught-up";
 
     private static final int MOST_REJECTIONS = 100_000;
+
+    private static final int SAMPLED_WRITES = 8;
 
     private final IndexMapping target;
     private final DryRun judge;
@@ -79,15 +82,20 @@ final class EarlierRun {
         Set<Integer> rejected = judge.apply(writes).join().rejected().stream()
                 .map(Rejections.Rejection::ack)
                 .collect(Collectors.toSet());
-        List<String> ids = IntStream.range(0, writes.size())
+        List<Write> rows = IntStream.range(0, writes.size())
                 .filter(row -> writes.get(row).op() == Op.UPSERT && !rejected.contains(row))
-                .mapToObj(row -> writes.get(row).id())
+                .mapToObj(writes::get)
                 .toList();
+        List<String> ids = rows.stream().map(Write::id).toList();
         boolean held;
         try {
             // A rejected row may have left an older document of its id.
             onRecord = onRecord != null ? onRecord : target.rejectedIds(MOST_REJECTIONS);
-            held = ids.stream().noneMatch(onRecord::contains) && target.holdsAll(ids);
+            List<JsonNode> documents = target.get(ids);
+            held = ids.stream().noneMatch(onRecord::contains)
+                    && documents.stream()
+                            .allMatch(document -> document.path("found").asBoolean(false))
+                    && !wereLoadedOver(rows, documents);
         } catch (Failure refused) {
             throw refused.isTransient()
                     ? refused
@@ -98,5 +106,17 @@ final class EarlierRun {
             throw Failure.conflict("the index may lack rows that the earlier run had sent")
                     .as(UNUSABLE);
         }
+    }
+
+    /** Clients' later writes stay, as in a load that was not interrupted. But if most of a batch has been replaced, another catalog has come. */
+    private boolean wereLoadedOver(List<Write> rows, List<JsonNode> documents) {
+        List<JsonNode> changed = IntStream.range(0, rows.size())
+                .filter(row -> !Loader.creates(rows.get(row)) && !IndexMapping.holds(documents.get(row), rows.get(row)))
+                .mapToObj(documents::get)
+                .toList();
+        int step = Math.max(1, changed.size() / SAMPLED_WRITES);
+        return 2 * changed.size() > rows.size()
+                && IntStream.iterate(0, at -> at < changed.size(), at -> at + step)
+                        .anyMatch(at -> target.mayHaveBeenReplaced(changed.get(at)));
     }
 }

@@ -3,6 +3,7 @@ package dev.shardlog.cli.load;
 import static dev.shardlog.client.api.HttpApi.await;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.mapping.Declaration;
@@ -13,6 +14,7 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Effects;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
@@ -161,19 +163,36 @@ final class IndexMapping {
         }
     }
 
-    /** Whether the index that takes the writes has each of these documents. */
-    boolean holdsAll(List<String> ids) {
-        return get(ids, false).stream()
-                .allMatch(document -> document.path("found").asBoolean(false));
+    /** Whether the last write of a document that {@link #get} gave has replaced it whole, or is too old to tell. */
+    boolean mayHaveBeenReplaced(JsonNode document) {
+        Write any = Write.delete(
+                document.path("_index").asString(), document.path("_id").asString());
+        try {
+            return persist(patience, () -> {
+                int shard = any.shard(await(api.routes()).shards());
+                return await(api.read(shard, document.path("_seq_no").asLong(), 1, Duration.ZERO)).records().stream()
+                        .allMatch(record -> record.write().op() == Op.UPSERT);
+            });
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.GONE) {
+                throw refused;
+            }
+            return true;
+        }
+    }
+
+    /** Whether a document that {@link #get} gave is just as a row has it. */
+    static boolean holds(JsonNode document, Write row) {
+        return document.path("_source").equals(ApiJson.MAPPER.readTree(row.doc()));
     }
 
     /** What {@code _mget} answers for each of these documents of that index. */
-    List<JsonNode> get(List<String> ids, boolean withSources) {
+    List<JsonNode> get(List<String> ids) {
         ObjectNode body = Json.object();
         ids.forEach(body.putArray("ids")::add);
         return ids.isEmpty()
                 ? List.of()
-                : call("POST", pathToExtend + "/_mget?_source=" + withSources, body.toString())
+                : call("POST", pathToExtend + "/_mget", body.toString())
                         .path("docs")
                         .valueStream()
                         .toList();

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -38,7 +37,7 @@ final class SkippedRows {
                 .toList();
         List<JsonNode> held;
         try {
-            held = target.get(creates.stream().map(row -> writes.get(row).id()).toList(), true);
+            held = target.get(creates.stream().map(row -> writes.get(row).id()).toList());
         } catch (Failure refused) {
             if (refused.kind() != Failure.Kind.TOO_LARGE) {
                 throw refused;
@@ -48,7 +47,7 @@ final class SkippedRows {
         long unknown = 0;
         for (int i = 0; i < creates.size(); i++) {
             Write create = writes.get(creates.get(i));
-            if (held.get(i).path("_source").equals(ApiJson.MAPPER.readTree(create.doc()))) {
+            if (IndexMapping.holds(held.get(i), create)) {
                 continue;
             }
             if (held.get(i).path("_version").asLong(0) == 1) {

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -325,6 +327,22 @@ class DocumentFileTest {
                 .containsExactly(
                         "a {'id':'a','price':{'eur':10,'usd':11},'store':{'at':{'lat':52.5,'lon':13.4}},'title':'pot'}",
                         "b {'id':'b','price':{'usd':12},'title':'pan'}");
+    }
+
+    @Test
+    void aGzippedFileWithLongFirstLinesReadsAsThePlainOneDoes() throws IOException {
+        String names =
+                IntStream.range(0, 600).mapToObj(n -> "attribute_of_kind_" + n).collect(Collectors.joining(","));
+        String table = "id," + names + "\na" + ",x".repeat(600) + "\n";
+        String lines = "{\"id\":1,\"text\":\"" + "x".repeat(9000) + "\"}\n{oops\n{\"id\":2}\n";
+        assertThat(read("f.csv.gz", gzip(table))).hasSize(1).isEqualTo(read("f.csv", table.getBytes(UTF_8)));
+        assertThat(read("f.jsonl.gz", gzip(lines))).hasSize(3).isEqualTo(read("f.jsonl", lines.getBytes(UTF_8)));
+    }
+
+    @Test
+    void aHeaderBeyondTheSampleIsRefused() {
+        String table = "id," + "long_name,".repeat(DocumentFile.START_CHARS / 10) + "price\n1,2\n";
+        assertThatThrownBy(() -> read("f.csv", table.getBytes(UTF_8))).hasMessageContaining("first line has over");
     }
 
     @Test

@@ -146,6 +146,23 @@ class ResumedLoadTest {
     }
 
     @Test
+    void rowsThatWereAmendedSinceStayAndThoseThatWereLoadedOverAreLoadedAgain() throws Exception {
+        Path file = Files.createFile(dir.resolve("rows"));
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop", ""));
+            for (String change : List.of("/shop/_update/lamp", "/shop/_doc/lamp")) {
+                assertThatThrownBy(() -> load(client, file, new OneRow(() -> {}, ResumedLoadTest::interrupt)))
+                        .isInstanceOf(CancellationException.class);
+                await(client.http().call("POST", change, "{\"doc\": {\"price\": 3}}"));
+
+                assertThat(load(client, file, new OneRow(() -> {}, () -> {})))
+                        .as("rows skipped after " + change)
+                        .isEqualTo(change.contains("_update") ? 1 : 0);
+            }
+        });
+    }
+
+    @Test
     void rowsWithARejectionOnRecordAreLoadedAgainThoughTheirIdsExist() throws Exception {
         Path file = Files.createFile(dir.resolve("rows"));
         onCluster(client -> {
