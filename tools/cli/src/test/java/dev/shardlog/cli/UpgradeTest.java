@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("longest")
 class UpgradeTest extends ReleaseData {
     @ParameterizedTest
-    @CsvSource({"0.4.0, true", "0.5.0, true", "0.6.0, true"})
+    @CsvSource({"0.4.0, true", "0.5.0, true", "0.6.0, true", "0.7.0, true"})
     void everythingThatAReleaseStoredOpensWhole(String release, boolean recordsOwners) throws Exception {
         assertOpensWhole(release, recordsOwners);
     }
