@@ -47,6 +47,9 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** From these on, a template for objects that makes a point or a completion also takes an array, such as [lon, lat]. */
     public static final int WHOLE_ARRAYS_RULES = 7;
 
+    /** From these on, every derived write is marked, and the refusal of one that a reload repeats is among the rejections. */
+    public static final int DERIVED_WRITES_RULES = 7;
+
     /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
     public static final int LATEST_RULES = 7;
 

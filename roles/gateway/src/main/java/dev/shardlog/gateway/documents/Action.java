@@ -93,6 +93,11 @@ record Action(
         return new Action(verb, name, id, doc, conditions.onlyIn(scope), source, refusal);
     }
 
+    /** The same write, marked as one whose document the cluster has read. */
+    Action derived() {
+        return new Action(verb, name, id, doc, conditions.with(Conditions.DERIVED), source, refusal);
+    }
+
     /** The same write, failed on its own. */
     Action refusedFor(Failure cause) {
         return new Action(verb, name, id, doc, conditions, source, cause);

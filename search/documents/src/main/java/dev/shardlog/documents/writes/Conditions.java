@@ -47,6 +47,12 @@ public record Conditions(
     /** A delete that does not create its index, as every other write does. */
     public static final int KEEP_ABSENT = 16;
 
+    /**
+     * The cluster made the write from a document as it found it, or from a logged write; see {@link Provenance}. No delete is marked,
+     * so it shares that flag's bit, which earlier releases ignore in any other write.
+     */
+    public static final int DERIVED = KEEP_ABSENT;
+
     /** A document follows the flags. */
     public static final int WITH_UPSERT = 32;
 
@@ -119,7 +125,7 @@ public record Conditions(
         }
     }
 
-    /** A logged write as it is once its conditions are known to have held. It keeps an external version, and names no index. */
+    /** A client's logged write as it is once its conditions are known to have held. It keeps an external version, and names no index. */
     public static Write granted(LogRecord record) {
         Write write = record.write();
         Write bare = Write.of(write.op(), write.index(), write.id(), write.doc());
@@ -127,13 +133,10 @@ public record Conditions(
         if (own == null) {
             return bare;
         }
-        if (own.isCarried()) {
-            return new Conditions(own.check, own.number, own.term, 0).on(bare);
-        }
+        int flags = (own.flags & (OR_CREATE | SKIP_NOOP | WITH_UPSERT)) | (write.op() == Op.DELETE ? 0 : DERIVED);
         return own.isExternal()
                 ? copying(bare, own.number, false)
-                : new Conditions(Check.NONE, 0, 0, own.flags & (OR_CREATE | SKIP_NOOP | WITH_UPSERT), own.upsert, null)
-                        .on(bare);
+                : new Conditions(Check.NONE, 0, 0, flags, own.upsert, null).on(bare);
     }
 
     /** Whether an index like this one has held the write's document. */

@@ -254,15 +254,15 @@ public final class Effects {
             if (outcome.kind() == Outcome.Kind.CONFLICT) {
                 doubts.remember(scope, turn.record());
             }
-            if ((turn.conditions() == null || turn.conditions().isCarried())
-                    && outcome.isRefusal()
-                    && turn.write().op().isForDocument()) {
+            Op op = turn.write().op();
+            if (outcome.declines(op) && op.isForDocument() && turn.isUnattended()) {
                 long position = turn.record().position();
+                String reason = (outcome.isRefusal() ? outcome : NO_DOCUMENT).reason();
                 if (later == null) {
-                    notes.rejections().add(position, scope, turn.write().id(), outcome.reason());
+                    notes.rejections().add(position, scope, turn.write().id(), reason);
                 } else {
                     later.accept(new Rejection(
-                            notes.shard(), position, scope, turn.write().id(), outcome.reason()));
+                            notes.shard(), position, scope, turn.write().id(), reason));
                 }
             }
             return outcome;

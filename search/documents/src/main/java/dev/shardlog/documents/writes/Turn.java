@@ -19,6 +19,16 @@ record Turn(LogRecord record, @Nullable Conditions conditions) {
         return conditions != null && conditions.has(flag);
     }
 
+    /** Whether no client waits to hear of its refusal, so that only a rejection can tell. */
+    boolean isUnattended() {
+        return conditions == null
+                || conditions.isCarried()
+                || (record.rules() >= LogRecord.DERIVED_WRITES_RULES
+                        && write().op() != Op.DELETE
+                        && conditions.has(Conditions.DERIVED)
+                        && conditions.scope() == null);
+    }
+
     boolean keepsIndexAbsent() {
         return Effects.keepsIndexAbsent(write(), conditions, record.rules());
     }
