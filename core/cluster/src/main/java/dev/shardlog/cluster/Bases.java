@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Gap;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +89,13 @@ public final class Bases {
         return !state.values(HOLDS).isEmpty();
     }
 
+    /** The names of the jobs that have not ended. */
+    public static List<String> holders(ClusterState state) {
+        return state.values(HOLDS).keySet().stream()
+                .map(key -> key.substring(HOLDS.length()))
+                .toList();
+    }
+
     public static String holdKey(String name) {
         return HOLDS + name;
     }
@@ -104,6 +113,42 @@ public final class Bases {
     /** Oldest first. */
     public List<Base> ofShard(int shard) {
         return byShard.getOrDefault(shard, List.of());
+    }
+
+    /**
+     * Whether replaying a shard from one position to another gives what its replicas had there. They crossed each gap from their
+     * snapshot, which may have had some of its writes. Such a snapshot becomes a base, so a replay may cross where none lies on its way.
+     */
+    public boolean leads(int shard, long from, long to) {
+        Chain chain = state.shard(shard).chain();
+        if (from < chain.head() || from > to) {
+            return false;
+        }
+        List<Gap> gaps = chain.gaps();
+        List<Gap> crossed = gaps.stream()
+                .filter(gap -> from < to && from < gap.to() && gap.from() < to)
+                .toList();
+        if (crossed.isEmpty()) {
+            return true;
+        }
+        Gap last = crossed.getLast();
+        long snapshot = SnapshotPointers.positionOf(
+                state, state.layout().partitionOf(shard).id(), shard);
+        List<Long> starts = Stream.concat(
+                        Stream.of(snapshot), ofShard(shard).stream().map(base -> base.positionOf(shard)))
+                .toList();
+        long firstLost = crossed.getFirst().from();
+        return last.to() <= to
+                && wasAtTail(last, last.equals(gaps.getLast()))
+                && (areKept(state) || from == snapshot)
+                && (from <= firstLost || starts.contains(from))
+                && starts.stream().noneMatch(start -> Math.max(from, firstLost) < start && start < last.to());
+    }
+
+    /** A snapshot beyond a hole within the log may have its writes or not. None lay beyond positions that were skipped at the tail. */
+    private static boolean wasAtTail(Gap gap, boolean isLast) {
+        long width = gap.to() - gap.from();
+        return width % Gap.AFTER_LOST_BROKERS == 0 || (isLast && width > Gap.AFTER_LOST_BROKERS);
     }
 
     /** The first position of a shard that a restore, a job or the mirror may read. */

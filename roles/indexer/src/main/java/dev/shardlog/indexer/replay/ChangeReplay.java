@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Effects;
@@ -161,13 +162,19 @@ final class ChangeReplay {
     private ChangeMessages.Page apply(
             ClusterState state, RecentChanges changes, ChangeMessages.Read asked, LogSource.Slice slice)
             throws IOException {
-        if (slice.isGap()) {
-            throw new Failure(
-                    Failure.Kind.GONE, "shard " + asked.shard() + " has had a loss before position " + asked.from());
-        }
         AtomicLong position = requireNonNull(positions.get(asked.shard()));
         Notes notes = copy.notesOf(asked.shard());
         Effects.ShardEffects effects = new Effects(copy.store().documents(), mappings, state).of(notes);
+        if (slice.isGap()) {
+            if (slice.next() > asked.from() || !Bases.of(state).leads(asked.shard(), position.get(), asked.from())) {
+                throw new Failure(
+                        Failure.Kind.GONE,
+                        "shard " + asked.shard() + " has had a loss before position " + asked.from());
+            }
+            effects.crossGap(slice.next());
+            position.set(slice.next());
+            return changes.page(around.name(), asked);
+        }
         long keptBefore = changes.addedBytes();
         for (LogRecord record : slice.records().get()) {
             Invariants.require(record.position() == position.get(), "a shard is replayed without gaps");

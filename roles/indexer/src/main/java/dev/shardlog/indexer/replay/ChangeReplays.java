@@ -7,7 +7,6 @@ import dev.shardlog.cluster.FailedBases;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.snapshot.Snapshot;
-import dev.shardlog.log.Chain;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -99,11 +98,8 @@ public final class ChangeReplays {
 
     /** The nearest that is running, unless a base is much nearer. */
     private ChangeReplay choose(ClusterState state, ChangeMessages.Read asked) {
-        Chain chain = state.shard(asked.shard()).chain();
-        // Replicas may have applied part of a gap, so no replay crosses one.
-        LongPredicate leadsThere = start -> start >= chain.head()
-                && start <= asked.from()
-                && chain.writesBetween(start, asked.from()) == asked.from() - start;
+        Bases bases = Bases.of(state);
+        LongPredicate leadsThere = start -> bases.leads(asked.shard(), start, asked.from());
         ChangeReplay nearest = running.values().stream()
                 .filter(replay -> leadsThere.test(replay.reachOf(asked.shard())))
                 .max(Comparator.comparingLong(replay -> replay.reachOf(asked.shard())))
@@ -113,7 +109,7 @@ public final class ChangeReplays {
                 .findFirst()
                 .orElseThrow();
         List<Base> fitting = Stream.concat(
-                        Bases.of(state).ofShard(asked.shard()).stream(),
+                        bases.ofShard(asked.shard()).stream(),
                         Stream.ofNullable(Base.ofSnapshot(state, partition, 0, 0)))
                 .filter(each -> leadsThere.test(each.positionOf(asked.shard())))
                 .toList();
@@ -122,7 +118,11 @@ public final class ChangeReplays {
                 .max(Comparator.comparingLong(each -> each.positionOf(asked.shard())))
                 .orElse(null);
         if (nearest != null
-                && (base == null || base.positionOf(asked.shard()) - nearest.reachOf(asked.shard()) <= WORTH_A_BASE)) {
+                && (base == null
+                        || state.shard(asked.shard())
+                                        .chain()
+                                        .writesBetween(nearest.reachOf(asked.shard()), base.positionOf(asked.shard()))
+                                <= WORTH_A_BASE)) {
             return nearest;
         }
         if (base == null && !leadsThere.test(0)) {
