@@ -73,7 +73,7 @@ public record Append(byte[] entries, long aliases, UsedNames pending, boolean fr
         TOO_MANY_KEYS,
         /** The writer knows later aliases. The entry is not in the log, and no copy with these or older ones ever will be. */
         STALE,
-        /** It waits for the metadata to store a change of names, or the creation of its index. */
+        /** It waits for the metadata to store a change of names, or the creation of its index, or for the end of a job that fills that. */
         HELD,
         /** The shard's replicas are behind, so it takes writes only at their pace. The sender should {@linkplain TurnRequest ask for a turn}. */
         PACED,

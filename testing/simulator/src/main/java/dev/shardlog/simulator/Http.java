@@ -134,8 +134,11 @@ public final class Http {
         })));
     }
 
-    /** JSON Lines become an array. */
+    /** JSON Lines become an array, and text a string. */
     private static JsonNode jsonOf(HttpServer.Reply reply) {
+        if (reply.headers().getOrDefault("Content-Type", "").startsWith("text/")) {
+            return ApiJson.MAPPER.stringNode(new String(reply.body(), UTF_8));
+        }
         return "application/x-ndjson".equals(reply.headers().get("Content-Type"))
                 ? ApiJson.MAPPER.readTree(
                         new String(reply.body(), UTF_8).lines().collect(Collectors.joining(",", "[", "]")))

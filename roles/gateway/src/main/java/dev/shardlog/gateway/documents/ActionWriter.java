@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.jobs.FilledIndexes;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
@@ -87,6 +88,7 @@ final class ActionWriter {
     private final DocumentClient documents;
     private final ProducerPool producers;
     private final KeyClaims claims;
+    private final FilledIndexes filled = new FilledIndexes();
 
     ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents) {
         this.loop = loop;
@@ -100,8 +102,33 @@ final class ActionWriter {
     CompletableFuture<List<Ack>> write(Request request) {
         return documents.stateForWriting().thenCompose(state -> {
             checkNames(state, request.items());
-            return awaitMetadataIfNeeded(state, request).thenCompose(ready -> write(state, request));
+            return refuseFilled(state, request)
+                    .thenCompose(open -> awaitMetadataIfNeeded(state, request))
+                    .thenCompose(ready -> write(state, request));
         });
+    }
+
+    /** Writers would hold these until the deadline, and the rest of their entries too. A keyed request cannot leave any out. */
+    private CompletableFuture<Done> refuseFilled(ClusterState known, Request request) {
+        if (request.key() != null || forFilled(known, request).isEmpty()) {
+            return Done.now();
+        }
+        return confirmNames(request).handle((latest, unconfirmed) -> {
+            for (Item item : forFilled(unconfirmed == null ? latest : known, request)) {
+                item.failure = Failure.retryable("the write is not in the log: a job is filling ["
+                        + indexOf(known, item.index) + "], and would undo it; see GET /_log/jobs");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private List<Item> forFilled(ClusterState state, Request request) {
+        filled.follow(state);
+        return filled.isEmpty()
+                ? List.of()
+                : request.items().stream()
+                        .filter(item -> item.failure == null && filled.has(indexOf(state, item.index)))
+                        .toList();
     }
 
     /** A shard is applied in order, so a write that waited for a new field in the log would hold up everybody's. */

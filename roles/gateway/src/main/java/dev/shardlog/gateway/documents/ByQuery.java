@@ -10,6 +10,7 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.model.HiddenCopy;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.runtime.Failure;
@@ -131,7 +132,7 @@ record ByQuery(
             return this;
         }
         for (Mapping source : sources) {
-            if (!SourceFilter.shownBy(target).hidesAllThat(SourceFilter.shownBy(source))) {
+            if (new HiddenCopy(source, target).shows()) {
                 throw Action.invalid(
                         "the [_source] of [" + source.name() + "] hides fields that [" + destination
                                 + "] would show; set [whole_source] in [source] to true to copy them, or to false to leave them out");
@@ -182,7 +183,12 @@ record ByQuery(
                 ? name
                 : requireNonNullElse(
                         Names.writeIndex(name, Names.of(atStart, name).targets()), name);
-        return Action.of(verb, name, hit.field("_id"), options, hit.source())
+        Action action = Action.of(verb, name, hit.field("_id"), options, hit.source())
                 .onlyIn(Names.presentScope(atStart, index));
+        return destination != null || keepsWholeDocuments() ? action.derived() : action;
+    }
+
+    private boolean keepsWholeDocuments() {
+        return verb != Action.Verb.DELETE && SourceFilter.ALL.equals(SourceFilter.parse(search.path("_source")));
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Numbers the requests of clients that do not number their own. Each request in flight borrows a producer, so a shard
@@ -27,10 +28,17 @@ public final class ProducerPool {
 
     private final Loop loop;
     private final LongSupplier clock;
+    private final UnaryOperator<ProducerId> marker;
     private final ArrayDeque<Turn> idle = new ArrayDeque<>();
     private int borrowed;
 
     public ProducerPool(Loop loop, LongSupplier clock) {
+        this(loop, clock, UnaryOperator.identity());
+    }
+
+    /** @param marker changes each new id */
+    public ProducerPool(Loop loop, LongSupplier clock, UnaryOperator<ProducerId> marker) {
+        this.marker = marker;
         this.clock = clock;
         this.loop = loop;
     }
@@ -43,7 +51,7 @@ public final class ProducerPool {
         long nowMicros = clock.getAsLong();
         Turn last = idle.pollLast();
         return last == null || loop.hasElapsed(last.issuedNs(), RETIRE_AFTER) || isMisdated(last, nowMicros)
-                ? new Turn(ProducerId.issue(loop, nowMicros), nowMicros, loop.nowNs())
+                ? new Turn(marker.apply(ProducerId.issue(loop, nowMicros)), nowMicros, loop.nowNs())
                 : new Turn(last.producer(), Math.max(last.sequence() + 1, nowMicros), last.issuedNs());
     }
 

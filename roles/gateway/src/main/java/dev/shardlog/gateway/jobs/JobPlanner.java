@@ -8,6 +8,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.WrongDates;
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -18,6 +19,7 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.Searching;
+import dev.shardlog.query.model.HiddenCopy;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -71,7 +73,7 @@ final class JobPlanner {
             return around.settledTails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
                     .thenCompose(tails -> findStops(index, tails, atMicros, nowMicros)
-                            .thenCompose(stops -> store(indexes, target, change -> {
+                            .thenCompose(stops -> store(indexes, target, held -> Done.now(), change -> {
                                 ClusterState before = change.before();
                                 String source = create(change, index, atMicros, target);
                                 requireKept(before, stops, atMicros);
@@ -175,7 +177,7 @@ final class JobPlanner {
     }
 
     /** The same order finds its job while that runs. */
-    CompletableFuture<Job> reindex(IndexClient indexes, String alias, String target) {
+    CompletableFuture<Job> reindex(IndexClient indexes, String alias, String target, Principal caller) {
         WriteRules.checkIndex(alias);
         WriteRules.checkIndex(target);
         return around.documents().stateAfterWrites().thenCompose(state -> {
@@ -184,9 +186,11 @@ final class JobPlanner {
                 return completedFuture(known);
             }
             String source = sourceOf(state, alias, target);
+            requireAllowed(state, source, target, caller);
+            // It is counted again once no write can follow. The first count spares writers that wait.
             return requireEmpty(target)
                     .thenCompose(empty -> around.tails())
-                    .thenCompose(tails -> store(indexes, target, change -> {
+                    .thenCompose(tails -> store(indexes, target, held -> requireEmpty(target), change -> {
                         ClusterState before = change.before();
                         if (!source.equals(sourceOf(before, alias, target))) {
                             throw Failure.conflict("the alias [" + alias + "] has just been changed");
@@ -194,6 +198,7 @@ final class JobPlanner {
                         if (!Names.presentScope(before, target).equals(Names.presentScope(state, target))) {
                             throw Failure.conflict("[" + target + "] has just been deleted");
                         }
+                        requireAllowed(before, source, target, caller);
                         return new Job.Order(
                                 source,
                                 Names.presentScope(before, target),
@@ -203,6 +208,15 @@ final class JobPlanner {
                                 tails);
                     }));
         });
+    }
+
+    /** A restore and a reload need no such check, since they copy the mapping. */
+    private void requireAllowed(ClusterState state, String source, String target, Principal caller) {
+        Mappings mappings = around.documents().access.mappings;
+        new HiddenCopy(
+                        requireNonNull(mappings.find(state, source)),
+                        mappings.find(state, Names.presentScope(state, target)))
+                .requireAllowed(caller);
     }
 
     /** Any later instant will do for a reindex, and a snapshot may have been taken since the tails were. */
@@ -268,13 +282,22 @@ final class JobPlanner {
         return job == null || job.hasEnded() || job.obstacle(state) != null ? null : job;
     }
 
-    private CompletableFuture<Job> store(IndexClient indexes, String target, Function<NameChange, Job.Order> plan) {
-        return commit(indexes, target, change -> add(change, plan.apply(change), null));
+    /** From its commit on, no client's write to the target is logged. */
+    private CompletableFuture<Job> store(
+            IndexClient indexes, String target, IndexClient.HeldStep step, Function<NameChange, Job.Order> plan) {
+        return commit(indexes, target, step, change -> {
+            add(change, plan.apply(change), null);
+            change.fence(target);
+        });
     }
 
     CompletableFuture<Job> commit(IndexClient indexes, String target, Consumer<NameChange> plan) {
-        return indexes.change(plan, positions -> Done.now())
-                .thenApply(stored -> requireNonNull(Job.of(around.state(), target)));
+        return commit(indexes, target, held -> Done.now(), plan);
+    }
+
+    private CompletableFuture<Job> commit(
+            IndexClient indexes, String target, IndexClient.HeldStep step, Consumer<NameChange> plan) {
+        return indexes.change(plan, step).thenApply(stored -> requireNonNull(Job.of(around.state(), target)));
     }
 
     void add(NameChange change, Job.Order order, Job.@Nullable Reload reload) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.documents.mapping.LaterFields;
 import dev.shardlog.documents.mapping.Likeness;
 import dev.shardlog.documents.mapping.Mapping;
@@ -82,7 +83,7 @@ final class JobRun {
         this.documents = found.progress().documents();
         this.replayed = found.progress().replayed();
         this.reload = found.reload();
-        this.writer = new TargetWriter(this);
+        this.writer = new TargetWriter(this, self);
     }
 
     /** Whether the target takes whatever the source holds. A reindex into other analysers is held to their limits. */

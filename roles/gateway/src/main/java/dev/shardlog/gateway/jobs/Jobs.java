@@ -4,6 +4,7 @@ import dev.shardlog.client.api.JobView;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.OrderSubjects;
@@ -17,7 +18,9 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +48,7 @@ public final class Jobs {
     private final JobContext around;
     private final JobPlanner planner;
     private final ReloadPlanner reloads;
+    private final JobViews views;
     private final Map<String, JobRun> runs = new HashMap<>();
     private final Map<String, Unchanged> seen = new HashMap<>();
 
@@ -63,47 +67,51 @@ public final class Jobs {
                 new JobMemory(access.loop, search.documents().memory()));
         this.planner = new JobPlanner(around, search.searching());
         this.reloads = new ReloadPlanner(around, planner);
+        this.views = new JobViews(around, search.rejections());
         access.loop.every(PATROL, this::patrol);
     }
 
     public void addTo(RouteTable routes, Operators operators) {
-        routes.add(Permission.MONITOR, "GET /_log/jobs", call -> list());
+        routes.add(Permission.MONITOR, "GET /_log/jobs", this::list);
         routes.addWithBody(
                 Permission.OPERATE, "PUT /_log/jobs/{index}", operators.order(OrderSubjects::indexes, this::start));
         routes.add(
                 Permission.OPERATE, "DELETE /_log/jobs/{index}", operators.order(OrderSubjects::indexes, this::cancel));
     }
 
-    private CompletableFuture<HttpServer.Reply> list() {
+    private CompletableFuture<HttpServer.Reply> list(ApiCall call) {
         return around.documents()
                 .access
-                .read(state -> Replies.ok(new JobView.Listing(
-                        Job.all(state).values().stream().map(Job::view).toList())));
+                .read(Job::all)
+                .thenCompose(jobs -> Futures.all(jobs.values().stream()
+                        .map(job -> views.explained(job, call.caller()))
+                        .toList()))
+                .thenApply(all -> Replies.ok(new JobView.Listing(all)));
     }
 
     private CompletableFuture<HttpServer.Reply> start(ApiCall call) {
         JsonBody body = JsonBody.parse(call.body(), "restore", "at", "reindex", "reload", "since", "loader", "loaded");
         String target = call.variable("index");
-        return plan(body, indexesFor(call), target).thenApply(job -> {
+        return plan(body, indexesFor(call), target, call.caller()).thenApply(job -> {
             if (job.runner().equals(Job.Runner.NONE) && job.stage() != Job.Stage.LOADING) {
                 run(job);
             }
-            return Replies.ok(job.view());
+            return Replies.ok(JobViews.of(job));
         });
     }
 
     private CompletableFuture<HttpServer.Reply> cancel(ApiCall call) {
-        return reloads.cancel(indexesFor(call), call.variable("index")).thenApply(job -> Replies.ok(job.view()));
+        return reloads.cancel(indexesFor(call), call.variable("index")).thenApply(job -> Replies.ok(JobViews.of(job)));
     }
 
     private IndexClient indexesFor(ApiCall call) {
         return around.indexes().by(call.caller(), call.asOrder()::commit);
     }
 
-    private CompletableFuture<Job> plan(JsonBody body, IndexClient indexes, String target) {
+    private CompletableFuture<Job> plan(JsonBody body, IndexClient indexes, String target, Principal caller) {
         if (body.has("reindex")) {
             body.allowOnly("reindex");
-            return planner.reindex(indexes, body.text("reindex"), target);
+            return planner.reindex(indexes, body.text("reindex"), target, caller);
         }
         if (body.has("reload")) {
             body.allowOnly("reload", "since", "loader", "loaded");
@@ -136,6 +144,10 @@ public final class Jobs {
             Unchanged last = seen.get(key);
             if (last == null || last.version() != state.versionOf(key)) {
                 seen.put(key, new Unchanged(state.versionOf(key), around.loop().awakeNs()));
+            } else if (!JobViews.failureOf(job).equals(job.failure())) {
+                around.loop()
+                        .detach(around.metadata()
+                                .commit(job.failed(JobViews.failureOf(job)).replacing(state)));
             } else if (!job.hasEnded() && around.loop().hasBeenAwake(last.sinceAwakeNs(), waitFor(job, state))) {
                 run(job);
             }

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.IdleTimes;
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,10 +36,12 @@ final class Origins {
     }
 
     private final ClusterState state;
+    private final Bases stored;
     private final Map<Integer, List<Base>> byShard = new HashMap<>();
 
     Origins(ClusterState state, Collection<Base> bases) {
         this.state = state;
+        this.stored = Bases.of(state);
         bases.forEach(base -> base.shards()
                 .forEach(shard -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
                         .add(base)));
@@ -70,19 +73,7 @@ final class Origins {
     List<Origin> of(Collection<Integer> shards, long[] stops, long atMicros) {
         Map<String, Origin> groups = new TreeMap<>();
         for (int shard : shards) {
-            long head = state.shard(shard).chain().head();
-            List<Base> usable = basesOf(shard)
-                    .filter(base -> base.positionOf(shard) >= head && base.positionOf(shard) <= stops[shard])
-                    .toList();
-            List<Base> unswept = usable.stream()
-                    .filter(base -> !mayLackDeletions(base, shard, stops[shard], atMicros))
-                    .toList();
-            Base nearest = (unswept.isEmpty() && head > 0 ? usable.stream().limit(1) : unswept.stream())
-                    .reduce((older, newer) -> newer.positionOf(shard) >= older.positionOf(shard) ? newer : older)
-                    .orElse(null);
-            if (nearest == null && head > 0) {
-                throw Failure.invalid("shard " + shard + " has no sound snapshot from before that time");
-            }
+            Base nearest = baseOf(shard, stops[shard], atMicros);
             String group =
                     nearest == null ? "log/" + state.layout().partitionOf(shard).id() : nearest.manifest();
             groups.computeIfAbsent(group, first -> new Origin(nearest, new TreeMap<>()))
@@ -92,14 +83,39 @@ final class Origins {
         return List.copyOf(groups.values());
     }
 
+    /** Null for the start of the log. */
+    private @Nullable Base baseOf(int shard, long stop, long atMicros) {
+        long head = state.shard(shard).chain().head();
+        List<Base> usable = basesOf(shard)
+                .filter(base -> base.positionOf(shard) >= head && base.positionOf(shard) <= stop)
+                .toList();
+        List<Base> unswept = usable.stream()
+                .filter(base -> !mayLackDeletions(base, shard, stop, atMicros))
+                .toList();
+        Base nearest = unswept.stream()
+                .reduce((older, newer) -> newer.positionOf(shard) >= older.positionOf(shard) ? newer : older)
+                .orElse(null);
+        // The writes that only a snapshot has matter more than remembered deletions.
+        if (unswept.size() < usable.size()
+                && !stored.leads(shard, nearest == null ? 0 : nearest.positionOf(shard), stop)) {
+            nearest = usable.stream()
+                    .filter(base -> !unswept.contains(base))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        if (nearest == null && head > 0) {
+            throw Failure.invalid("shard " + shard + " has no sound snapshot from before that time");
+        }
+        return nearest;
+    }
+
     /**
      * An idle shard forgets its deletions with no change of position, so a base from after an instant may lack some that were
-     * remembered then. Only a snapshot has the writes of a gap, and they matter more.
+     * remembered then.
      */
     private boolean mayLackDeletions(Base base, int shard, long stop, long atMicros) {
         return base.positionOf(shard) == stop
                 && base.pinnedMicros() > atMicros
-                && state.shard(shard).chain().gaps().isEmpty()
                 && IdleTimes.of(state, shard)
                         .filter(idle ->
                                 idle.position() > stop || (idle.position() == stop && idle.forgottenMicros() != 0))

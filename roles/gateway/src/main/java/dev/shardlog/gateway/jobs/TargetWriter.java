@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.documents.ProducerPool;
@@ -30,12 +31,14 @@ final class TargetWriter {
     private final JobRun run;
     private final JobContext around;
     private final ProducerPool producers;
+    private long issued;
 
-    TargetWriter(JobRun run) {
+    TargetWriter(JobRun run, Job.Runner runner) {
         this.run = run;
         this.around = run.around;
         this.memory = around.memory().new Part();
-        this.producers = new ProducerPool(around.loop(), around.metadata()::nowMicros);
+        this.producers =
+                new ProducerPool(around.loop(), around.metadata()::nowMicros, id -> runner.producer(id, issued++));
     }
 
     record Sent(List<Ack> acks, List<Outcome> outcomes) {}
@@ -54,7 +57,7 @@ final class TargetWriter {
         // No replica may know any more what a write did. Doing it again is harmless.
         return writes.isEmpty()
                 ? Done.now()
-                : run.persist(() -> writeOnce(writes).thenApply(sent -> requireApplied(writes, sent.outcomes())));
+                : run.persist(() -> writeOnce(writes).thenApply(this::requireApplied));
     }
 
     /** It fails only once the run has to end, so no write is in doubt when a later one to its document is sent. */
@@ -81,12 +84,13 @@ final class TargetWriter {
         return around.cluster().aliasesVersion() <= AliasHistory.storedVersion(around.state()) && run.isOwned();
     }
 
-    private Done requireApplied(List<Write> writes, List<Outcome> outcomes) {
-        for (int place = 0; place < writes.size(); place++) {
-            Outcome outcome = outcomes.get(place);
+    private Done requireApplied(Sent sent) {
+        for (int place = 0; place < sent.acks().size(); place++) {
+            Outcome outcome = sent.outcomes().get(place);
             if (outcome.isRefusal()) {
-                throw Failure.invalid("[" + run.name + "] rejects the document ["
-                        + writes.get(place).id() + "]: " + outcome.reason());
+                Ack ack = sent.acks().get(place);
+                throw Failure.invalid(
+                        "[" + run.name + "] rejects the document " + JobViews.placeOf(ack.shard(), ack.position()));
             }
             if (!outcome.isKnown()) {
                 throw Failure.retryable("no replica has told what its writes did");

@@ -2,10 +2,12 @@ package dev.shardlog.gateway.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Provenance;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -24,7 +26,8 @@ import java.util.stream.IntStream;
 
 /**
  * Logs the writes of a reload's source again for its target, each once and in order, so that they change the file's documents.
- * One whose sender was told that it changed nothing is left out, and the others' conditions are not asked again.
+ * One whose sender was told that it changed nothing is left out, and the others' conditions are not asked again. Only
+ * what a client has asked for is repeated; see {@link Provenance}.
  *
  * <p>An {@code add} must not be repeated, so a runner first reads what its forerunners have logged past the stored progress.
  */
@@ -170,7 +173,9 @@ final class WriteFollower extends Follower {
         if (write.op() == Op.DROP) {
             throw Failure.invalid("an earlier index [" + source + "] was deleted after that time; give a later one");
         }
-        return write.op().isForDocument() && Conditions.canApplyIn(record, run.order.source());
+        return write.op().isForDocument()
+                && Conditions.canApplyIn(record, run.order.source())
+                && Provenance.of(record) != Provenance.REWRITE;
     }
 
     /** What is still to be sent for these records of one shard. */
@@ -179,6 +184,11 @@ final class WriteFollower extends Follower {
             List<Write> writes = new ArrayList<>();
             for (LogRecord record : records) {
                 if (!declined.containsKey(record.position())) {
+                    if (Provenance.of(record) == Provenance.COPY) {
+                        throw Failure.invalid("documents were copied into [" + source + "] at "
+                                + JobPlanner.spell(record.timestamp())
+                                + ", and may be older than the file's; use a file from after that copy has ended");
+                    }
                     Write again = Conditions.granted(record).to(run.name);
                     if (!logged.take(again)) {
                         writes.add(again);
@@ -211,13 +221,13 @@ final class WriteFollower extends Follower {
         });
     }
 
-    /** The target keeps a record of any other write that it refuses, but not of one that asks something. */
+    /** The sender of a write that asks something was told that it fits. That its document is gone is only a rejection. */
     private CompletableFuture<Done> requireTaken(int shard, List<LogRecord> repeats) {
         return declinedAmong(shard, repeats).thenApply(declined -> {
             for (LogRecord record : repeats) {
                 if (declined.getOrDefault(record.position(), Outcome.Kind.NOT_FOUND) != Outcome.Kind.NOT_FOUND) {
-                    throw Failure.invalid("a later write to [" + record.write().id()
-                            + "] does not fit the file's document, or the mapping of [" + run.name + "]");
+                    throw Failure.invalid("a later write to " + JobViews.placeOf(shard, record.position())
+                            + " does not fit the file's document, or the mapping of [" + run.name + "]");
                 }
             }
             return Done.DONE;

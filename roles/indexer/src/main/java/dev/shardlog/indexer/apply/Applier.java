@@ -65,7 +65,7 @@ public final class Applier {
      * @param waiting whether some shard waits for the metadata
      * @param proposal what to commit for those shards, if there is anything and the caller asked
      * @param unreadable the slots whose slices could not be decoded
-     * @param lastFailure why the latest failed write failed; empty if none did
+     * @param lastFailure where the latest failed write lies; empty if none did
      */
     public record Progress(
             long[] positions,

@@ -14,7 +14,7 @@ final class RoundOutcomes {
     int failed;
     long detailBytes;
 
-    /** Why the latest failed write failed; empty if none did. */
+    /** Where the latest failed write lies; empty if none did. Its reason may quote a document, so it is for no node's log. */
     String lastFailure = "";
 
     void add(int slot, int shard, LogRecord record, Outcome outcome) {
@@ -31,7 +31,7 @@ final class RoundOutcomes {
                 && Conditions.asksNothing(record.write())
                 && record.write().op() != Op.CLAIM) {
             failed++;
-            lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
+            lastFailure = "shard " + shard + ", position " + record.position();
         }
     }
 }

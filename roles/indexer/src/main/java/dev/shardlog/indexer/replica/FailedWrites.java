@@ -1,7 +1,6 @@
 package dev.shardlog.indexer.replica;
 
 import dev.shardlog.indexer.apply.Applier;
-import dev.shardlog.runtime.Printable;
 import org.slf4j.Logger;
 
 /** Counts the writes that a replica could not apply. It logs at each doubling of the count, so that a bad feed cannot flood the log. */
@@ -18,9 +17,9 @@ final class FailedWrites {
         count += progress.failed();
         if (Long.highestOneBit(count) > Long.highestOneBit(before)) {
             log.warn(
-                    "{} writes could not be applied; the latest is at {}",
+                    "{} writes could not be applied; the latest is at {}, and GET /_log/rejections says why",
                     count,
-                    Printable.line(progress.lastFailure()));
+                    progress.lastFailure());
         }
     }
 

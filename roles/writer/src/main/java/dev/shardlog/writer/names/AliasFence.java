@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.jobs.FilledIndexes;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Names;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sees that a write is logged only where its name means what its sender took it to mean. It keeps out new entries whose senders
- * resolved names by older {@link Aliases} than this writer knows, and writes to {@linkplain Holds held} names. A write goes behind
+ * resolved names by older {@link Aliases} than this writer knows, and writes to {@linkplain Holds held} names and {@link FilledIndexes}.
+ * A write goes behind
  * the drop of its name's last generation, and after the creation of its index.
  */
 public final class AliasFence {
@@ -54,6 +56,7 @@ public final class AliasFence {
     private final IndexCreator creator;
     private final UnarchivedMoves moves;
     private final SequenceNotices notices;
+    private final FilledIndexes filled = new FilledIndexes();
 
     /** The holds that a gateway has told of and the metadata has not, each name with the version that will. */
     private final Map<String, Long> heldUntil = new HashMap<>();
@@ -95,6 +98,7 @@ public final class AliasFence {
         producers.follow(state);
         drops.follow(state);
         creator.follow(state);
+        filled.follow(state);
         version = state.version();
         holdsAll = RecoveredNames.holdWrites(state);
         heldUntil.values().removeIf(until -> until <= version);
@@ -134,6 +138,7 @@ public final class AliasFence {
         boolean waits = holdsAll
                 || basis.pending().overlaps(held)
                 || (!held.isEmpty() && entry.writesTo(held::contains))
+                || filled.bar(entry)
                 || (!drops.isEmpty() && entry.writesTo(name -> !drops.stage(name, log)))
                 || !creator.admits(log, entry);
         return waits ? Verdict.HELD : null;

@@ -95,6 +95,12 @@ public final class IndexDefinition {
                 json.path("earlier_values").asBoolean(false));
     }
 
+    /** Whether the same options decide which unmapped paths become fields, and of what kind. */
+    public boolean makesFieldsLike(IndexDefinition other) {
+        return Stream.of("dynamic", "dynamic_templates")
+                .allMatch(name -> options.path(name).equals(other.options.path(name)));
+    }
+
     IndexDefinition withEarlierValues() {
         return earlierValues ? this : new IndexDefinition(settings, options, root.late(), copies, nests, true);
     }

@@ -100,11 +100,8 @@ final class Inverter implements TermMaker.Output, Closeable {
             String loss = maker.loss();
             if (loss != null) {
                 // Only earlier rules could take such a document. It must not keep the others from opening.
-                LOG.warn(
-                        "[{}] of [{}] is searchable only in part: {}",
-                        Printable.line(row.id()),
-                        scope,
-                        Printable.line(loss));
+                // The reason may quote a hidden value, so it is left out.
+                LOG.warn("[{}] of [{}] is searchable only in part", Printable.line(row.id()), scope);
             }
         }
         endDocument();

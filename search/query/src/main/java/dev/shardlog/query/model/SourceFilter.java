@@ -51,7 +51,7 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
     }
 
     /** It goes by the patterns' spelling, so it may say no where the answer is yes. */
-    public boolean hidesAllThat(SourceFilter other) {
+    boolean hidesAllThat(SourceFilter other) {
         return excludes.containsAll(other.excludes)
                 && (other.includes.isEmpty() || (!includes.isEmpty() && other.includes.containsAll(includes)));
     }

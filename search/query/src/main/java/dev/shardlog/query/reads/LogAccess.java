@@ -20,7 +20,7 @@ public record LogAccess(Access access) {
     }
 
     /** Those of these indexes whose writes the caller may not see. */
-    CompletableFuture<Set<String>> closedTo(Principal caller, List<String> indexes) {
+    public CompletableFuture<Set<String>> closedTo(Principal caller, List<String> indexes) {
         return indexes.isEmpty() || !restricts(caller)
                 ? completedFuture(Set.of())
                 : access.persist(access.metadata::confirmed)

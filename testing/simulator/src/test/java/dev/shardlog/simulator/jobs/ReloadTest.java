@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -121,9 +122,14 @@ class ReloadTest {
                 .wires()
                 .drop(message ->
                         message.request() instanceof Append && message.from().equals("indexer-1"));
+        // It has to come after the order has found the tails, and before writers close the index.
+        Wires.Rule slow = scene.world.wires().hold(message -> message.request() instanceof HoldNames);
         scene.http.sendTo("indexer-1", JOB, order("a", true).replace('\'', '"'), null, answer -> {});
-        scene.world.runFor(Duration.ofSeconds(2));
-        scene.http.sendTo("writer-1", "PUT /v2/_doc/p1", "{}", null, answer -> {});
+        scene.world.runFor(Duration.ofMillis(500));
+        CompletableFuture<Http.Answer> written = new CompletableFuture<>();
+        scene.http.sendTo("writer-1", "PUT /v2/_doc/p1", "{}", null, written::complete);
+        assertThat(scene.world.await(written).isOk()).isTrue();
+        slow.lift();
         scene.world.runFor(Duration.ofSeconds(2));
         scene.cluster.reboot("indexer-1");
         lost.lift();
@@ -168,6 +174,26 @@ class ReloadTest {
         assertThat(scene.ask("GET /shop/_doc/fresh", "").at("/_source/from").asString())
                 .isEqualTo("file");
         expect(409, "PUT /shop/_doc/external?version=59&version_type=external", "{}");
+    }
+
+    /** See loss-2007. */
+    @Test
+    void anUpdateOfADocumentThatTheFileLacksIsAmongTheRejections() {
+        start(2);
+        List.of("dropped", "back").forEach(id -> scene.ask("PUT /shop/_doc/" + id, "{'stock':1}"));
+        since = scene.now();
+        scene.ask("POST /shop/_update/dropped", "{'doc':{'stock':2}}");
+        scene.ask("POST /shop/_update/back", "{'doc':{'stock':2}}");
+        scene.ask("PUT /shop/_doc/back", "{'stock':3}");
+        expect(404, "POST /shop/_update/unknown", "{'doc':{'stock':2}}");
+        load(Map.of("a", 1L));
+        scene.ask(JOB, order("a", true));
+        scene.awaitDone("v2");
+
+        assertThat(catalog()).isEqualTo(Map.of("a", 1L, "back", 3L));
+        assertThat(scene.ask("GET /_log/rejections", "").get("rejections").values())
+                .map(each -> each.get("index").asString() + "/" + each.get("id").asString())
+                .containsExactlyInAnyOrder("v2/dropped", "v2/back");
     }
 
     private void expect(int status, String route, String body) {

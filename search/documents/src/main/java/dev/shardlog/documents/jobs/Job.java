@@ -1,6 +1,5 @@
-package dev.shardlog.gateway.jobs;
+package dev.shardlog.documents.jobs;
 
-import dev.shardlog.client.api.JobView;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -9,23 +8,22 @@ import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Wire;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restore, a reindex or a reload, as the metadata keeps it under {@code jobs/TARGET}. The next {@link JobRun} goes on from the last
+ * A restore, a reindex or a reload, as the metadata keeps it under {@code jobs/TARGET}. The next runner goes on from the last
  * progress that was stored.
  *
+ * @param failure it quotes no document
  * @param reload null unless it is one
  */
-record Job(
+public record Job(
         Order order,
         Runner runner,
         Progress progress,
@@ -43,11 +41,26 @@ record Job(
      * @param stops by shard, the first position that the first copy leaves out
      * @param tails by shard, a position that all its own writes lie at or beyond
      */
-    record Order(String source, String target, @Nullable String alias, long atMicros, long[] stops, long[] tails) {}
+    public record Order(
+            String source, String target, @Nullable String alias, long atMicros, long[] stops, long[] tails) {}
 
     /** The node that may write for it, and which of that node's runs. */
-    record Runner(String node, long run) {
-        static final Runner NONE = new Runner("", 0);
+    public record Runner(String node, long run) {
+        public static final Runner NONE = new Runner("", 0);
+
+        /** The bits of a producer's nonce that tell those of one run apart, and those that come from the run. */
+        private static final long SERIAL_BITS = (1L << 11) - 1;
+
+        private static final long RUN_BITS = ((1L << 40) - 1) & ~SERIAL_BITS;
+
+        /** The same id, as one by which writers know this run's writes from {@linkplain FilledIndexes all others}. */
+        public ProducerId producer(ProducerId issued, long serial) {
+            return issued.derived(issued.issuedMicros(), (run & RUN_BITS) | (serial & SERIAL_BITS));
+        }
+
+        boolean hasIssued(ProducerId producer) {
+            return !equals(NONE) && producer.isMarked() && ((producer.nonce() ^ run) & RUN_BITS) == 0;
+        }
     }
 
     /**
@@ -56,7 +69,7 @@ record Job(
      * @param replayed how many records of the log have been read
      * @param note why it waits, if it does
      */
-    record Progress(List<Integer> copied, long[] needed, long documents, long replayed, String note) {}
+    public record Progress(List<Integer> copied, long[] needed, long documents, long replayed, String note) {}
 
     /**
      * A reload's first copy is a file, which a client loads. Its {@link Progress#needed} stays at the bases from before its time.
@@ -65,10 +78,10 @@ record Job(
      * @param read by shard, the first position whose write has not been logged again
      * @param written by shard, a position that divides the repeats of the writes before those from the repeats of later ones
      */
-    record Reload(String loader, long[] read, long[] written) {}
+    public record Reload(String loader, long[] read, long[] written) {}
 
     /** Their names are stored. */
-    enum Stage {
+    public enum Stage {
         LOADING,
         COPYING,
         FOLLOWING,
@@ -76,48 +89,47 @@ record Job(
         FAILED
     }
 
-    static NavigableMap<String, Job> all(ClusterState state) {
+    public static NavigableMap<String, Job> all(ClusterState state) {
         NavigableMap<String, Job> all = new TreeMap<>();
         state.values(PREFIX).forEach((key, stored) -> all.put(key, Wire.decode(stored.bytes(), Job.class)));
         return all;
     }
 
-    static @Nullable Job of(ClusterState state, String target) {
+    public static @Nullable Job of(ClusterState state, String target) {
         Stored stored = state.values().get(PREFIX + target);
         return stored == null ? null : Wire.decode(stored.bytes(), Job.class);
     }
 
-    String name() {
+    public String name() {
         return Names.nameOf(order.target);
     }
 
-    String key() {
+    public String key() {
         return PREFIX + name();
     }
 
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return stage == Stage.DONE || stage == Stage.FAILED;
     }
 
-    Job runBy(Runner next) {
+    public Job runBy(Runner next) {
         return new Job(order, next, progress, stage, failure, reload);
     }
 
-    Job at(Stage next, Progress reached) {
+    public Job at(Stage next, Progress reached) {
         return new Job(order, runner, reached, next, failure, reload);
     }
 
-    Job with(@Nullable Reload next) {
+    public Job with(@Nullable Reload next) {
         return new Job(order, runner, progress, stage, failure, next);
     }
 
-    Job failed(String why) {
+    public Job failed(String why) {
         return new Job(order, runner, progress, Stage.FAILED, why, reload);
     }
 
     /** Why it cannot go on in this state, or null if it can. */
-    @Nullable
-    String obstacle(ClusterState state) {
+    public @Nullable String obstacle(ClusterState state) {
         if (!Names.presentScope(state, name()).equals(order.target)) {
             return "[" + name() + "] has been deleted";
         }
@@ -135,12 +147,12 @@ record Job(
         return null;
     }
 
-    static boolean hasGapFrom(Shard shard, long position) {
+    public static boolean hasGapFrom(Shard shard, long position) {
         return shard.chain().writesBetween(position, Long.MAX_VALUE) < Long.MAX_VALUE - position;
     }
 
     /** Null unless it is an alias of one index, which takes its writes. The swap of any other would hold and mark nothing. */
-    static @Nullable String onlyScopeOf(ClusterState state, String alias) {
+    public static @Nullable String onlyScopeOf(ClusterState state, String alias) {
         List<Names.Target> targets = Names.of(state, alias).targets();
         return targets.size() == 1 && Names.writeIndex(alias, targets) != null
                 ? Names.presentScope(state, targets.getFirst().index())
@@ -148,26 +160,12 @@ record Job(
     }
 
     /** Stores it with its hold on cleanup, unless the job of this name has changed since {@code seen}. */
-    Command.Put replacing(ClusterState seen) {
+    public Command.Put replacing(ClusterState seen) {
         Map<String, byte[]> writes = new TreeMap<>(Map.of(key(), Wire.encode(this)));
         if (!hasEnded()) {
             Bases.hold(name(), progress.needed, writes);
         }
         return new Command.Put(
                 Map.of(key(), seen.versionOf(key())), writes, hasEnded() ? List.of(Bases.holdKey(name())) : List.of());
-    }
-
-    JobView view() {
-        return new JobView(
-                name(),
-                Names.nameOf(order.source),
-                order.alias,
-                Instant.EPOCH.plus(order.atMicros, ChronoUnit.MICROS).toString(),
-                stage.name().toLowerCase(Locale.ROOT),
-                order.stops.length,
-                progress.copied.size(),
-                progress.documents,
-                progress.replayed,
-                hasEnded() ? failure : progress.note);
     }
 }
