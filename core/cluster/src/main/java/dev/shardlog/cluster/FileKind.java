@@ -10,7 +10,8 @@ public enum FileKind {
     FOLDER_STAMP(0x53544d50), // "STMP"
     WITNESSED(0x5749544e), // "WITN"
     SEEN_VERSION(0x53564552), // "SVER"
-    SEEN_ENDS(0x53454e44); // "SEND"
+    SEEN_ENDS(0x53454e44), // "SEND"
+    MEMBERS(0x4d454d42); // "MEMB"
 
     private final int mask;
 

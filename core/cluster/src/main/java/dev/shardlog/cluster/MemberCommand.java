@@ -3,6 +3,7 @@ package dev.shardlog.cluster;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,7 @@ public sealed interface MemberCommand extends Command {
                 ServingNodes.requireSponsorStays(draft.before, member);
             }
             draft.members().put(member.name(), member);
+            PlannedHosts.forgetOnceAllHaveJoined(draft);
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());
                 Ownership.adoptOrphans(draft);
@@ -79,12 +81,18 @@ public sealed interface MemberCommand extends Command {
         }
     }
 
-    /** The metadata leader names the next {@link Seating}. It is the last command of its group. */
+    /** The metadata leader names the next {@link Seating}, and its {@link Voters}. It is the last command of its group. */
     @WireName("Reseat")
-    record Reseat(int term, List<Address> members, List<Long> tickets) implements MemberCommand {
+    record Reseat(
+            int term,
+            List<Address> members,
+            List<Long> tickets,
+            @Since(value = Voters.LEVEL, hint = true) List<String> names)
+            implements MemberCommand {
         @Override
         public void applyTo(Draft draft) {
             new Seating(draft.version(), term, members, tickets).storeIn(draft);
+            new Voters(members.size(), names).storeIn(draft);
         }
     }
 

@@ -21,6 +21,16 @@ public final class PlannedHosts {
                 : Wire.decode(stored.bytes(), Integer.class);
     }
 
+    /** Otherwise the plan would count again whenever a node is expected that has not joined, although the hosts may be fewer by then. */
+    static void forgetOnceAllHaveJoined(Draft draft) {
+        if (draft.before.values().containsKey(KEY)
+                && draft.members()
+                        .keySet()
+                        .containsAll(draft.settings.expected().keySet())) {
+            draft.values().remove(KEY);
+        }
+    }
+
     static void store(Draft draft, int hosts) {
         if (hosts > 1 && draft.format >= LEVEL) {
             draft.values().put(KEY, new Stored(draft.version(), Wire.encode(hosts)));

@@ -35,6 +35,8 @@ public final class Roster {
             draft.settings = draft.settings.expecting(expected -> expected.put(member.name(), member.role()));
             if (member.role() == Role.BROKER) {
                 AddedBrokers.add(draft, member.name());
+            } else if (member.role() == Role.METADATA) {
+                Voters.keep(draft);
             }
         }
         if (!member.backend().isEmpty()) {

@@ -68,6 +68,7 @@ public record TimelineJump(
         ArchiveState.restart(draft, timeline);
         Recoveries.add(draft, found.version());
         ServingNodes.endRuns(draft);
+        Voters.forget(draft);
         found.members().values().stream()
                 .filter(member -> member.role() == Role.OBJECT_LOG && member.incarnation() != 0)
                 .forEach(service -> draft.fences().add(service.incarnation()));

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 public enum ValueKey {
     // Nodes and their disks
     SEATING("seating", Trait.OF_THESE_NODES),
+    @Since(Voters.LEVEL)
+    VOTERS("voters", Trait.OF_THESE_NODES),
     ERAS("eras"),
     ERA_DISPUTE("eras/dispute"),
     RESTARTS("restarts/", Trait.OF_THESE_NODES),

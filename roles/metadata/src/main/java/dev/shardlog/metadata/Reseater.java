@@ -5,9 +5,9 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SeatSpread;
 import dev.shardlog.cluster.Seating;
-import dev.shardlog.cluster.backends.DurableEnds;
-import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.metadata.Seats.Ticket;
 import dev.shardlog.runtime.Address;
@@ -15,6 +15,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Makes the {@link Seating} follow the members that an operator has added and removed, while this member leads. Five vote if there are that
- * many, and otherwise three or one. The rest are spares. A member that is merely down keeps its seat.
+ * Makes the {@link Seating} follow the members that an operator has added and removed, while this member leads, and keeps the
+ * {@link Voters} true. Five vote if there are that many, and otherwise three or one. The rest are spares. A member that is merely down
+ * keeps its seat.
  */
 final class Reseater {
     private final Loop loop;
@@ -53,23 +55,45 @@ final class Reseater {
                 .filter(row -> row.role() == Role.METADATA)
                 .filter(row -> !state.hasLeft(row.name()) || voters.contains(row.address()))
                 .toList();
-        if (!consensus.leads() || rows.stream().allMatch(row -> voters.contains(row.address()) && stays(row, state))) {
+        List<String> names = rows.stream().map(Member::name).toList();
+        Voters recorded = Voters.of(state);
+        boolean isSettled = rows.stream().allMatch(row -> voters.contains(row.address()) && stays(row, state))
+                && recorded.names().containsAll(names)
+                && recorded.names().size() <= voters.size();
+        if (!consensus.leads() || isSettled) {
             return Done.now();
         }
         Map<Address, Ticket> tickets = new LinkedHashMap<>();
         return Futures.all(Stream.concat(voters.stream(), rows.stream().map(Member::address))
                         .distinct()
-                        .map(address -> network.call(
-                                        address,
-                                        new Seats.AskTicket(),
-                                        loop.timings().dial())
-                                .handle((ticket, silence) ->
-                                        Optional.ofNullable(ticket).map(given -> tickets.put(address, given))))
+                        .map(address -> ask(address, new Seats.AskTicket(), address, tickets))
                         .toList())
+                .thenCompose(asked -> askThroughOthers(state, rows, tickets))
                 .thenCompose(asked -> new Choice(state, rows, tickets)
-                        .command()
-                        .map(command -> handOverNotes(state).thenCompose(noted -> commit(command, state)))
+                        .step()
+                        .map(step -> new NoteHandover(loop, network)
+                                .to(step.next(), state)
+                                .thenCompose(noted -> commit(step.command(), state)))
                         .orElseGet(Done::now));
+    }
+
+    /** It never fails. */
+    private CompletableFuture<?> ask(
+            Address called, Request<Ticket> request, Address giver, Map<Address, Ticket> tickets) {
+        return network.call(called, request, loop.timings().dial())
+                .handle((ticket, silence) -> Optional.ofNullable(ticket).map(given -> tickets.put(giver, given)));
+    }
+
+    /** Only this member's link to a spare may be cut. */
+    private CompletableFuture<?> askThroughOthers(ClusterState state, List<Member> rows, Map<Address, Ticket> tickets) {
+        List<Address> relays = List.copyOf(tickets.keySet());
+        return Futures.all(rows.stream()
+                .filter(row -> state.format() >= Voters.LEVEL && row.up())
+                .map(Member::address)
+                .filter(address -> !relays.contains(address))
+                .flatMap(address ->
+                        relays.stream().map(relay -> ask(relay, new Seats.RelayTicket(address), address, tickets)))
+                .toList());
     }
 
     private static boolean stays(Member row, ClusterState state) {
@@ -82,26 +106,8 @@ final class Reseater {
                 : Done.now();
     }
 
-    /** Members are {@link Witness}es too. Those that stay get all notes, or replacing them in turn would leave a write with none. */
-    private CompletableFuture<?> handOverNotes(ClusterState state) {
-        List<Member> witnesses =
-                Witness.allIn(state).stream().filter(Member::up).toList();
-        DurableEnds all = new DurableEnds();
-        return Futures.all(witnesses.stream()
-                        .map(node -> network.call(
-                                        node.address(),
-                                        new Witness.Ask(node.name(), state.shardNumbers()),
-                                        loop.timings().metadataCall())
-                                .thenApply(noted -> all.raise(noted.ends())))
-                        .toList())
-                .thenCompose(heard -> Futures.all(witnesses.stream()
-                        .filter(node -> node.role() == Role.METADATA && stays(node, state))
-                        .map(node -> network.call(
-                                node.address(),
-                                new Witness.Note(node.name(), all.encode()),
-                                loop.timings().metadataCall()))
-                        .toList()));
-    }
+    /** @param next those that vote after the command */
+    private record Step(Command command, Voters next) {}
 
     /** The next step, by who has answered. A member's address on a list need not be the one that its node has announced. */
     private final class Choice {
@@ -115,7 +121,12 @@ final class Reseater {
             this.tickets = tickets;
         }
 
-        Optional<Command> command() {
+        Optional<Step> step() {
+            Voters present = holdersOf(voters);
+            if (state.format() >= Voters.LEVEL
+                    && !present.names().equals(Voters.of(state).names())) {
+                return Optional.of(new Step(present.replacing(state), present));
+            }
             List<Address> staying = seatsOf(true);
             List<Address> spares = staying.stream()
                     .filter(seat -> !voters.contains(seat) && answers(seat))
@@ -129,36 +140,77 @@ final class Reseater {
                     .filter(seat -> staying.contains(seat)
                             || !(seatsOf(false).contains(seat) || (isEveryoneHere && !answers(seat))))
                     .toList();
-            List<Address> candidates =
-                    Stream.concat(kept.stream(), spares.stream()).toList();
-            int size = candidates.size() >= 5 ? 5 : candidates.size() >= 3 ? 3 : 1;
-            List<Address> wanted = (size < kept.size()
-                            ? candidates.stream().sorted(Comparator.comparing(seat -> !answers(seat)))
-                            : candidates.stream())
-                    .limit(size)
-                    .toList();
+            int size = Voters.seatsFor(kept.size() + spares.size());
+            List<Address> answering = kept.stream().filter(this::answers).toList();
+            List<Address> wanted = SeatSpread.choose(
+                    size,
+                    Stream.of(answering, kept, spares)
+                            .flatMap(List::stream)
+                            .distinct()
+                            .map(seat -> new SeatSpread.Candidate(
+                                    seat, holderOf(seat).map(Member::zone).orElse("")))
+                            .toList(),
+                    size < kept.size()
+                            ? Stream.concat(answering.stream(), spares.stream()).toList()
+                            : List.of());
             if (Set.copyOf(wanted).equals(Set.copyOf(voters))) {
                 return rows.stream()
                         .filter(row -> state.isLeaving(row.name()))
                         .findFirst()
-                        .map(row -> new MemberCommand.Judge(row.name(), row.incarnation(), Liveness.LOST));
+                        .map(row -> new Step(
+                                new MemberCommand.Judge(row.name(), row.incarnation(), Liveness.LOST), present));
             }
-            List<Long> present = tickets.values().stream()
+            List<Long> given = tickets.values().stream()
                     .distinct()
                     .filter(ticket -> wanted.contains(ticket.member()))
                     .map(Ticket::number)
                     .toList();
-            return size >= Math.min(3, voters.size()) && 2 * present.size() > size
-                    ? Optional.of(new MemberCommand.Reseat(consensus.term() + Seats.TERM_MARGIN, wanted, present))
+            Voters next = holdersOf(wanted);
+            return size >= Math.min(3, voters.size()) && 2 * given.size() > size
+                    ? Optional.of(new Step(
+                            new MemberCommand.Reseat(consensus.term() + Seats.TERM_MARGIN, wanted, given, next.names()),
+                            next))
                     : Optional.empty();
+        }
+
+        /** A voter that is silent may be listed under another address than it has announced, so it stays named if a seat has no name. */
+        private Voters holdersOf(List<Address> seats) {
+            List<String> known = seats.stream()
+                    .flatMap(seat -> holderOf(seat).stream())
+                    .map(Member::name)
+                    .toList();
+            List<String> unplaced = Voters.of(state).names().stream()
+                    .filter(name -> {
+                        Member row = state.members().get(name);
+                        return row == null
+                                || (rows.contains(row)
+                                        && !tickets.containsKey(row.address())
+                                        && !voters.contains(row.address())
+                                        && !known.contains(name));
+                    })
+                    .toList();
+            return new Voters(
+                    seats.size(),
+                    Stream.concat(known.stream(), unplaced.stream())
+                            .limit(known.size() + unplaced.size() <= seats.size() ? seats.size() : known.size())
+                            .sorted()
+                            .toList());
+        }
+
+        /** A node that runs may have taken over the address of one that is down. */
+        private Optional<Member> holderOf(Address seat) {
+            return rows.stream().filter(row -> seatOf(row).equals(seat)).max(Comparator.comparing(Member::up));
+        }
+
+        private Address seatOf(Member row) {
+            Ticket ticket = tickets.get(row.address());
+            return ticket == null ? row.address() : ticket.member();
         }
 
         private List<Address> seatsOf(boolean staying) {
             return rows.stream()
                     .filter(row -> stays(row, state) == staying)
-                    .map(row -> Optional.ofNullable(tickets.get(row.address()))
-                            .map(Ticket::member)
-                            .orElse(row.address()))
+                    .map(this::seatOf)
                     .distinct()
                     .toList();
         }

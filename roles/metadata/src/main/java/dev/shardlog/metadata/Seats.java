@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Seating;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
@@ -15,6 +16,7 @@ import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +55,11 @@ final class Seats {
 
     @WireName("metadata.ask-ticket")
     record AskTicket() implements Request<Ticket> {}
+
+    /** Gets the ticket of a member that the caller does not reach. */
+    @Since(Voters.LEVEL)
+    @WireName("metadata.relay-ticket")
+    record RelayTicket(Address from) implements Request<Ticket> {}
 
     /** @param member the address that it has on lists */
     record Ticket(Address member, long number) {}
@@ -104,6 +111,10 @@ final class Seats {
             }
             return completedFuture(transfers.offer(ImagePieces.of(new Image(0, base, List.of()))));
         });
+        network.serve(
+                RelayTicket.class,
+                asked -> network.call(
+                        asked.from(), new AskTicket(), loop.timings().dial()));
         network.serve(AskTicket.class, asked -> {
             ticket = ticket == 0 ? loop.random().nextLong(1, Long.MAX_VALUE) : ticket;
             Ticket given = new Ticket(self, ticket);

@@ -186,7 +186,9 @@ class ModelTest {
         "seating.pml, WITHOUT_LAST_ENTRY",
         "seating.pml, WITHOUT_TICKETS",
         "seating.pml, REACH_NEWCOMER",
-        "leaving-witness.pml, WITHOUT_HANDOVER"
+        "leaving-witness.pml, WITHOUT_HANDOVER",
+        "leaving-witness.pml, WITHOUT_OTHER_WITNESSES",
+        "leaving-witness.pml, WITHOUT_VOTERS"
     })
     void aChangeOfMembersNeedsEachGuard(String model, String definition) throws Exception {
         assertThat(search(MODEL.resolveSibling(model), definition, "-O0")).contains("assertion violated");

@@ -3,12 +3,15 @@ package dev.shardlog.cluster.backends;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * A node whose disk notes how far shards' logs are durable, before their writers release that much. Old disks, and a bucket without its
@@ -39,6 +42,21 @@ public interface Witness {
         return state.members().values().stream()
                 .filter(node -> node.role() != Role.BROKER && node.liveness() != Liveness.LOST)
                 .toList();
+    }
+
+    /** The witnesses of which a majority counts. A spare is not among them, since it has none of the notes from before it joined. */
+    static List<Member> votersIn(ClusterState state) {
+        return Voters.of(state).names().stream()
+                .flatMap(name -> Stream.ofNullable(state.members().get(name)))
+                .filter(node -> node.liveness() != Liveness.LOST)
+                .toList();
+    }
+
+    /** Whether those that have answered include one of every majority of the voters, or all that are up. */
+    static boolean hasHeardEnough(List<Member> voters, Set<String> answered) {
+        List<Member> silent =
+                voters.stream().filter(node -> !answered.contains(node.name())).toList();
+        return silent.stream().noneMatch(Member::up) || 2 * silent.size() <= voters.size();
     }
 
     /** How many of some nodes are metadata members. */

@@ -48,7 +48,7 @@ public final class WitnessPoll {
     }
 
     /**
-     * Completes once most metadata members have answered, and all but one of the nodes that are up, unless their links
+     * Completes once most voting members have answered, and all but one of the nodes that are up, unless their links
      * seem to be cut.
      *
      * @param isStrict whether the servers that confirmed the last writes are known to have stopped. It then gives the rest a moment too,
@@ -135,12 +135,10 @@ public final class WitnessPoll {
         }
 
         private void judge() {
-            List<Member> all = Witness.allIn(metadata.state());
-            List<Member> silent =
-                    all.stream().filter(node -> !answered.contains(node.name())).toList();
-            List<Member> owing = silent.stream().filter(Member::up).toList();
-            boolean hasMembers =
-                    Witness.membersAmong(owing) == 0 || 2 * Witness.membersAmong(silent) <= Witness.membersAmong(all);
+            List<Member> owing = Witness.allIn(metadata.state()).stream()
+                    .filter(node -> node.up() && !answered.contains(node.name()))
+                    .toList();
+            boolean hasMembers = Witness.hasHeardEnough(Witness.votersIn(metadata.state()), answered);
             boolean isEnough = hasMembers
                     && (owing.size() <= 1
                             || loop.hasBeenAwake(beganNs, loop.timings().linkSilence()));

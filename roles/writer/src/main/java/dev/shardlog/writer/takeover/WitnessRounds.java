@@ -1,8 +1,10 @@
 package dev.shardlog.writer.takeover;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.ShardLog;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * shards. It ends with the first of these:
  *
  * <ol>
- *   <li>Most metadata members have synced, and so has this node. Every takeover hears one of those members.
+ *   <li>Most voting members have synced, and so has this node. Every takeover hears one of those members.
  *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further node with one answers.
  *       Bundled stores may hold the write, and lose their notes with it. So the same must hold without them, unless no other node
  *       answers. The rest are told only while the first rule is late.
@@ -58,6 +60,8 @@ public final class WitnessRounds {
     private Map<String, Member> listed = Map.of();
     private List<Member> candidates = List.of();
     private List<Member> members = List.of();
+    private List<Member> voters = List.of();
+    private long votersVersion;
     private boolean underWay;
 
     public WitnessRounds(Loop loop, Network network, Metadata metadata, String self, Witness own) {
@@ -103,12 +107,15 @@ public final class WitnessRounds {
 
     @SuppressWarnings("ReferenceEquality") // States share the map until a member changes.
     private List<Member> candidates() {
-        if (metadata.state().members() != listed) {
-            listed = metadata.state().members();
-            candidates = Witness.allIn(metadata.state());
+        ClusterState state = metadata.state();
+        if (state.members() != listed || Voters.versionIn(state) != votersVersion) {
+            listed = state.members();
+            votersVersion = Voters.versionIn(state);
+            candidates = Witness.allIn(state);
             members = candidates.stream()
                     .filter(node -> node.role() == Role.METADATA)
                     .toList();
+            voters = Witness.votersIn(state);
         }
         return candidates;
     }
@@ -134,6 +141,7 @@ public final class WitnessRounds {
         private final byte[] ends;
         private final List<Member> nodes = candidates();
         private final List<Member> members = WitnessRounds.this.members;
+        private final List<Member> voters = WitnessRounds.this.voters;
         private final long beganNs = loop.awakeNs();
         /** When each node was first told. */
         private final Map<String, Long> told = new HashMap<>();
@@ -233,19 +241,19 @@ public final class WitnessRounds {
         }
 
         private boolean hasUsualOnes() {
-            return synced.contains(self) && 2 * syncedMembers() > members.size();
+            return synced.contains(self) && 2 * syncedAmong(voters) > voters.size();
         }
 
-        private int syncedMembers() {
+        private int syncedAmong(List<Member> some) {
             int count = 0;
-            for (Member member : members) {
+            for (Member member : some) {
                 count += synced.contains(member.name()) ? 1 : 0;
             }
             return count;
         }
 
         private boolean hasStandIns() {
-            if (synced.size() == syncedMembers() + (synced.contains(self) ? 1 : 0)) {
+            if (synced.size() == syncedAmong(members) + (synced.contains(self) ? 1 : 0)) {
                 return false; // Only the usual ones have synced, so a large cluster's nodes need not be searched.
             }
             List<Member> withoutCopy =

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seating;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -244,6 +245,68 @@ class SeatingTest {
         away.lift();
         scene.cluster.awaitGreen();
         assertThat(scene.cluster.member("metadata-1").state().fences()).contains(77L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator-1", "writer-2", "metadata-3", "spare"})
+    void aChangeGoesOnBesideANodeThatTheLeaderDoesNotReach(String node) {
+        start(1, 3, 0);
+        String heir = add();
+        String leader = scene.cluster.leader();
+        List<String> followers =
+                FIRST.stream().filter(name -> !name.equals(leader)).toList();
+        String away = node.equals("spare") ? heir : FIRST.contains(node) ? followers.getLast() : node;
+        scene.world
+                .wires()
+                .drop(message -> List.of(message.from(), message.to()).containsAll(List.of(leader, away)));
+        scene.runMillis(3000);
+
+        remove(followers.getFirst());
+        assertThat(voters()).containsExactlyInAnyOrder(leader, followers.getLast(), heir);
+    }
+
+    private List<String> zonesOfVoters() {
+        return voters().stream().map(this::zoneOf).toList();
+    }
+
+    private String zoneOf(String name) {
+        return scene.cluster.state().members().get(name).zone();
+    }
+
+    private void startInThreeZones(int members) {
+        scene = new Scene(1, new SimCluster.Shape(2, members, 1, 2, 3, 1), BROKERS, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata-1", "metadata-2", "metadata-4", "metadata-5"})
+    void theSeatsThatAreLeftLieInDifferentZones(String removed) {
+        startInThreeZones(5);
+        remove(removed);
+        assertThat(zonesOfVoters()).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSpareInAThirdZoneTakesOneOfTwoSeatsThatShareAZone() {
+        startInThreeZones(5);
+        remove("metadata-3");
+        assertThat(zonesOfVoters()).containsOnly("zone-1", "zone-2");
+        remove("metadata-5");
+        for (String spare = add(); !zoneOf(spare).equals("zone-0"); spare = add()) {
+            remove(spare);
+        }
+        scene.until("the seats are spread", () -> zonesOfVoters().contains("zone-0"));
+        assertThat(zonesOfVoters()).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSpareNeverCountsAmongTheVoters() {
+        start(1, 3, 0);
+        scene.cluster.watch(state -> assertThat(Witness.votersIn(state)).hasSizeLessThanOrEqualTo(3));
+        String heir = add();
+        assertThat(Voters.of(scene.cluster.state())).isEqualTo(new Voters(3, FIRST));
+        remove("metadata-1");
+        assertThat(Voters.of(scene.cluster.state()).names())
+                .containsExactlyInAnyOrder("metadata-2", "metadata-3", heir);
     }
 
     @Test

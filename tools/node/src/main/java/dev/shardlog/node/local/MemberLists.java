@@ -3,6 +3,7 @@ package dev.shardlog.node.local;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -24,7 +25,7 @@ final class MemberLists {
     /** Returns once as many members vote as can. It gives up if they do not, since the running nodes need no list. */
     static void update(Path dir, ClusterFile manifest) throws IOException, InterruptedException {
         int members = manifest.nodes(Role.METADATA).size();
-        int seats = members >= 5 ? 5 : members >= 3 ? 3 : 1;
+        int seats = Voters.seatsFor(members);
         long deadlineNs = System.nanoTime() + LIMIT.toNanos();
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token(), manifest.trust())) {
             for (; System.nanoTime() - deadlineNs < 0; Thread.sleep(POLL)) {
