@@ -13,7 +13,7 @@ import java.util.List;
  * @param tickets one from each member that ran when it was chosen. It proves to that run that no earlier one was in this group
  */
 public record Seating(long version, int term, List<Address> members, List<Long> tickets) {
-    /** The list in the members' configuration, which a new or recovered cluster goes by. */
+    /** The list in the members' configuration, which a cluster goes by until its members are first changed. */
     public static final Seating CONFIGURED = new Seating(0, 0, List.of(), List.of());
 
     private static final String KEY = ValueKey.SEATING.text();
@@ -29,7 +29,7 @@ public record Seating(long version, int term, List<Address> members, List<Long> 
         return TimelineJump.timelineOf(version) == TimelineJump.timelineOf(state.version()) ? version : 0;
     }
 
-    /** Also if a recovery has since returned to the configured list. */
+    /** Also if a recovery by 0.7.0 has since returned to the configured list. */
     public static boolean wasEverChanged(ClusterState state) {
         return state.values().containsKey(KEY);
     }

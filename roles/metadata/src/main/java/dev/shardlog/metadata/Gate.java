@@ -452,7 +452,7 @@ final class Gate {
         for (Standing standing : best) {
             Image.Seat before = standing.seat();
             if (before == null) {
-                obstacle = members.size() > standing.expected() / 2
+                obstacle = seats.version() != 0 || members.size() > standing.expected() / 2
                         ? obstacle
                         : "a list of members that names most of the cluster's " + standing.expected();
             } else if (before.isAmong(members)) {

@@ -3,12 +3,14 @@ package dev.shardlog.simulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.WitnessFiles;
 import dev.shardlog.metadata.MemberDisks;
 import dev.shardlog.recovery.ClusterRecovery;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.recovery.MemberFolders;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.recovery.NodeReport.Activity;
 import dev.shardlog.testkit.SimDisk;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,7 @@ public final class StoppedCluster {
     private final SimCluster cluster;
     private final Map<String, SimDisk> disks = new TreeMap<>();
     private final Set<String> hidden = new HashSet<>();
+    private Set<String> listed = Set.of();
 
     public StoppedCluster(SimCluster cluster, Collection<String> stopped) {
         this.cluster = cluster;
@@ -57,6 +61,19 @@ public final class StoppedCluster {
     /** Keeps a node's configuration from {@code recover}. It still starts with the others. */
     public void hide(String name) {
         hidden.add(name);
+    }
+
+    /** Gives {@code recover} configurations that list these members, and not the present ones. */
+    public void keepList(List<String> members) {
+        listed = Set.copyOf(members);
+    }
+
+    private MemberFolders.Folder folderOf(String name) {
+        Member row = cluster.state().members().get(name);
+        return new MemberFolders.Folder(
+                cluster.addressOf(name),
+                row == null ? "" : row.zone(),
+                listed.isEmpty() ? Set.copyOf(cluster.names(Role.METADATA)) : listed);
     }
 
     SimDisk disk(String name) {
@@ -99,10 +116,15 @@ public final class StoppedCluster {
         roles.keySet().removeAll(hidden);
         Map<String, SimDisk> ofMembers = new TreeMap<>(disks);
         ofMembers.keySet().retainAll(cluster.names(Role.METADATA));
+        NavigableMap<String, MemberFolders.Folder> folders = new TreeMap<>();
+        cluster.names(Role.METADATA).stream()
+                .filter(name -> !hidden.contains(name))
+                .forEach(name -> folders.put(name, folderOf(name)));
         return new ClusterRecovery(
                         node,
                         cluster.folderFor(node),
                         new MemberDisks(ofMembers, SimRoles.METADATA),
+                        new MemberFolders(folders),
                         roles,
                         (name, joined) -> completedFuture(
                                 disks.containsKey(name)

@@ -3,14 +3,17 @@ package dev.shardlog.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.backends.WitnessFiles;
+import dev.shardlog.cluster.client.KnownMembers;
 import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.roles.Roles;
 import dev.shardlog.recovery.NodeReport;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -21,6 +24,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A node's data folder, held against other processes and other nodes. An empty or absent one is accepted: what that
@@ -32,6 +37,7 @@ import java.time.Duration;
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * seen-ends          the {@link SeenEnds}
  * witnessed-1, -2    the {@link WitnessFiles}
+ * members            the {@link KnownMembers}
  * stamp              a metadata member's {@link FolderStamp}
  * misplaced-*        a file of the role that the {@link TopFolder} has set aside
  * state/             the role's files
@@ -81,6 +87,20 @@ public final class DataFolder implements AutoCloseable {
             lock.close();
             throw refused;
         }
+    }
+
+    /** The members that a node's configuration names, and those that its folder remembers. The node may be running. */
+    public static List<Address> membersKnownTo(Path configFile) throws IOException {
+        NodeConfig node = NodeConfig.read(configFile);
+        List<Address> members = new ArrayList<>(node.metadata().values());
+        if (node.role() == Role.METADATA) {
+            members.add(node.seat());
+        }
+        Path folder = configFile.resolveSibling(node.data());
+        if (Files.isDirectory(folder) && Files.isWritable(folder)) {
+            members.addAll(KnownMembers.on(new FolderDisk(folder)));
+        }
+        return members;
     }
 
     /** Keeps mending the label, so that its two copies do not rot one after the other. Call it on the loop. */

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seating;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +45,18 @@ class DataFolderTest {
         try (DataFolder data = claim(Role.METADATA)) {
             return data.stamp().showsCopy();
         }
+    }
+
+    @Test
+    void theMembersThatANodeRemembersAreFoundBesideItsList() throws IOException {
+        blueprint.create(dir);
+        Path config = Blueprint.configFile(dir, "writer-1");
+        List<Address> listed = DataFolder.membersKnownTo(config);
+        Address successor = new Address("successor", 9300);
+        Files.write(
+                config.resolveSibling("data/members"), Wire.encode(new Seating(9, 257, List.of(successor), List.of())));
+
+        assertThat(DataFolder.membersKnownTo(config)).containsAll(listed).contains(successor);
     }
 
     @Test

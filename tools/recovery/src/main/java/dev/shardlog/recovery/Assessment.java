@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.backends.Shortfall;
 import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
@@ -26,6 +27,7 @@ import java.util.function.Predicate;
  *
  * @param source where the state was found, in words
  * @param roles those of every node that is known
+ * @param voters the members that may vote in the state
  * @param reports one for each of those
  * @param archived whether the bucket has the archive as far as this state knows it
  * @param left whether the cluster has moved from that bucket to another
@@ -35,6 +37,7 @@ record Assessment(
         ClusterState state,
         String source,
         NavigableMap<String, Role> roles,
+        Voters voters,
         Map<String, NodeReport> reports,
         boolean archived,
         boolean left,
@@ -79,11 +82,14 @@ record Assessment(
                         && (reportOf(name).activity() == Activity.RUNNING
                                 || (reportOf(name).activity() == Activity.LISTENING && !declared.givesUp(name)))),
                 "the old cluster is still running: stop %s first");
-        List<String> members = state.settings().expected(Role.METADATA);
+        List<String> members = Voters.membersIn(state);
         List<String> silent = members.stream()
                 .filter(name -> reportOf(name).activity() == Activity.SILENT && !declared.givesUp(name))
                 .toList();
-        if (2 * silent.size() >= members.size()) {
+        long silentVotes = silent.stream().filter(voters.names()::contains).count()
+                + Math.max(0, voters.seats() - voters.names().size());
+        // A state that may not be the last may lack a seating that has made voters of spares.
+        if (silentVotes >= voters.majority() || (!last && 2 * silent.size() > Voters.seatsFor(members.size()))) {
             refuse(
                     silent,
                     "the old cluster may still be running, since %s cannot be reached. Name them with --lost if they"

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.metadata.MemberDisks;
@@ -63,6 +64,7 @@ public final class ClusterRecovery {
     private final Archive archive;
     private final MoveMarks moves;
     private final MemberDisks disks;
+    private final MemberFolders folders;
     private final Map<String, Role> configured;
     private final Inspection inspection;
     private final Declarations declared;
@@ -73,6 +75,7 @@ public final class ClusterRecovery {
             Loop loop,
             Bucket bucket,
             MemberDisks disks,
+            MemberFolders folders,
             Map<String, Role> configured,
             Inspection inspection,
             Declarations declared) {
@@ -81,6 +84,7 @@ public final class ClusterRecovery {
         this.archive = new Archive(loop, bucket);
         this.moves = new MoveMarks(loop, bucket);
         this.disks = disks;
+        this.folders = folders;
         this.configured = configured;
         this.inspection = inspection;
         this.declared = declared;
@@ -107,6 +111,7 @@ public final class ClusterRecovery {
         return moves.wasLeft()
                 .thenCompose(left -> archive.read().thenCompose(archived -> gather(archived.orElse(null), left)))
                 .thenApply(assessment -> {
+                    var _ = folders.seating(assessment.state(), 0);
                     assessment.requireSafe();
                     return assessment;
                 });
@@ -126,15 +131,17 @@ public final class ClusterRecovery {
                                     .of(name, best.state().members().get(name))
                                     .thenAccept(report -> reports.put(name, report)))
                             .toList();
+                    Voters voters = folders.mayVoteIn(best.state());
                     return inspected.isEmpty()
                             ? completedFuture(new Assessment(
                                     best.state(),
                                     best.name(),
                                     roles,
+                                    voters,
                                     reports,
                                     archived != null && archived.whole() && sources.archiveReaches(reports.values()),
                                     left,
-                                    sources.isLast(best.state(), seen),
+                                    sources.isLast(best.state(), voters, seen),
                                     declared))
                             : Futures.all(inspected).thenCompose(done -> gather(archived, left));
                 });
@@ -158,20 +165,19 @@ public final class ClusterRecovery {
 
     private CompletableFuture<Result> begin(int timeline, Assessment assessment, long nowMicros) {
         ClusterState found = assessment.state();
+        Map<String, Role> nodes = new TreeMap<>(configured);
+        nodes.keySet().removeIf(name -> folders.isOfRemoved(name, found));
         TimelineJump jump = new TimelineJump(
-                found,
-                timeline,
-                loop.random().nextLong(),
-                assessment.shardsNeedingGap(),
-                configured,
-                declared.givenUp());
+                found, timeline, loop.random().nextLong(), assessment.shardsNeedingGap(), nodes, declared.givenUp());
         String event = "recovered version " + found.version() + " from " + assessment.source()
                 + (assessment.shardsNeedingGap().isEmpty() ? "" : ", and accepted a loss");
         Command names = RecoveredNames.command(
                 jump, new ProducerId(nowMicros, loop.random().nextLong()), assessment.lostDrops());
         KnownEnds ends = nodesDisks().map(NodeReport.Stored::ends).reduce(KnownEnds.NONE, KnownEnds::max);
         ClusterState first = jump.firstState(
-                new Command.Signed("recover", nowMicros, new Command.Noted(event, names)), ends.gatherInto(found));
+                new Command.Signed("recover", nowMicros, new Command.Noted(event, names)),
+                ends.gatherInto(found),
+                folders.seating(found, jump.firstTerm()).orElse(Command.Put.NOTHING));
         boolean gap = first.shards().stream()
                 .anyMatch(
                         shard -> Objects.requireNonNull(shard.chain().rebuild()).acceptsLoss());

@@ -3,8 +3,8 @@ package dev.shardlog.recovery;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Eras;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Voters;
 import dev.shardlog.runtime.Failure;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,13 +38,14 @@ record Sources(@Nullable ClusterState archived, Map<String, ClusterState> onDisk
                         Failure.Kind.NOT_FOUND, "neither the bucket nor a member's disk has this cluster's metadata"));
     }
 
-    /** Whether most members' disks have kept up with the archive, and no node has seen more than this state. */
-    boolean isLast(ClusterState best, Collection<Seen> seen) {
-        long current = onDisks.values().stream()
-                .filter(disk -> archived == null || Eras.includes(disk, Eras.seen(archived)))
+    /** Whether most voters' disks have kept up with the archive, and no node has seen more than this state. */
+    boolean isLast(ClusterState best, Voters voters, Collection<Seen> seen) {
+        long current = voters.names().stream()
+                .map(onDisks::get)
+                .filter(disk -> disk != null && (archived == null || Eras.includes(disk, Eras.seen(archived))))
                 .count();
-        return 2 * current > best.settings().expected(Role.METADATA).size()
-                && seen.stream().allMatch(each -> Eras.includes(best, each));
+        long mayBeSpares = Math.max(0, voters.names().size() - voters.seats());
+        return current - mayBeSpares >= voters.majority() && seen.stream().allMatch(each -> Eras.includes(best, each));
     }
 
     /** Whether the bucket has the archive as far as any disk knows it to reach. */

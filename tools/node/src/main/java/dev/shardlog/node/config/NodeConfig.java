@@ -189,6 +189,11 @@ public record NodeConfig(
         return new Address(host, port);
     }
 
+    /** The address that a metadata member has on lists of members. */
+    public Address seat() {
+        return metadata.getOrDefault(name, address());
+    }
+
     public Address listenAddress() {
         return new Address(requireNonNullElse(bind, host), port);
     }

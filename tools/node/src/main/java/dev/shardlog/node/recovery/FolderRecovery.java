@@ -16,6 +16,7 @@ import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.recovery.ClusterRecovery;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.recovery.MemberFolders;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Disk;
@@ -28,7 +29,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -117,27 +118,23 @@ public final class FolderRecovery implements AutoCloseable {
         }
     }
 
-    /** Any member's configuration, once all are known to be here and to agree. Those that are not on the list stay spares. */
+    /** Any member's configuration. */
     private Map.Entry<Path, NodeConfig> model() {
-        Map.Entry<Path, NodeConfig> first = members.entrySet().stream()
+        return members.entrySet().stream()
                 .findFirst()
                 .orElseThrow(() -> new Failure(
                         Failure.Kind.NOT_FOUND,
                         "the folder has neither a local cluster nor the folders of metadata members"));
-        for (NodeConfig member : members.values()) {
-            Set<String> listed = member.metadata().keySet();
-            if (!memberDisks.keySet().containsAll(listed)) {
-                throw Failure.invalid(
-                        member.name() + " lists the members " + listed
-                                + ", and the folders here are those of " + memberDisks.keySet()
-                                + ". Each needs its folder, with or without data. If the members have been changed, correct that list");
-            }
-            if (!listed.equals(first.getValue().metadata().keySet())) {
-                throw Failure.invalid(member.name() + " and " + first.getValue().name()
-                        + " list different members. Write the same list into each node.yaml");
-            }
-        }
-        return first;
+    }
+
+    private MemberFolders memberFolders() {
+        NavigableMap<String, MemberFolders.Folder> folders = new TreeMap<>();
+        members.values()
+                .forEach(member -> folders.put(
+                        member.name(),
+                        new MemberFolders.Folder(
+                                member.seat(), member.zone(), member.metadata().keySet())));
+        return new MemberFolders(folders);
     }
 
     private ClusterRecovery.Result carryOut(Declarations declared) throws IOException, InterruptedException {
@@ -154,6 +151,7 @@ public final class FolderRecovery implements AutoCloseable {
                                     loop,
                                     bucket,
                                     new MemberDisks(memberDisks, MetadataTuning.DEFAULT),
+                                    memberFolders(),
                                     roles,
                                     inspector::inspect,
                                     declared)

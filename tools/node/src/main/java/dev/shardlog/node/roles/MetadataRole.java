@@ -21,7 +21,7 @@ final class MetadataRole {
                     host.loop(),
                     host.network(),
                     node.disk(),
-                    config.metadata().getOrDefault(config.name(), config.address()),
+                    config.seat(),
                     List.copyOf(config.metadata().values()),
                     MetadataTuning.DEFAULT);
             started.findMembersIn(host.metadata()::state);
