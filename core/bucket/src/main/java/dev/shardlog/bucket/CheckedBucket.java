@@ -389,7 +389,9 @@ public final class CheckedBucket implements Bucket {
             return;
         }
         reported = condition;
-        Map<String, Long> figures = labelMissed ? Map.of(Condition.BUCKET_UNREADABLE, 1L) : Map.of();
+        Map<String, Long> figures = labelMissed
+                ? Map.of(Condition.BUCKET_UNFIT, 1L, Condition.BUCKET_UNREADABLE, 1L)
+                : Map.of(Condition.BUCKET_UNFIT, 1L);
         Condition own = store.litter()
                 .map(words -> condition.with(Map.of(), List.of(words)))
                 .orElse(condition);

@@ -95,6 +95,12 @@ public record Condition(
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 
+    /** Present while a node's own checks of its bucket fail, for whatever reason. */
+    public static final String BUCKET_UNFIT = "bucket_unfit";
+
+    /** Present while calls to a node's disk take seconds, or do not end. */
+    public static final String DISK_HUNG = "disk_hung";
+
     /** For how long a user of the cluster's bucket has known of a change to the metadata that is not archived there. */
     public static final String ARCHIVE_LAG_MILLIS = "archive_lag_millis";
 

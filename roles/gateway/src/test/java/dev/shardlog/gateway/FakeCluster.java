@@ -18,6 +18,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.status.Preflight;
+import dev.shardlog.cluster.status.TryLinks;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.writes.Outcome;
@@ -363,6 +364,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                         .filter(member -> member.up() && member.backend().equals(backend))
                         .count()
                 >= 2;
+    }
+
+    @Override
+    public CompletableFuture<TryLinks.Missed> tryLinks(Address node, TryLinks links, Duration timeout) {
+        return later(true, () -> new TryLinks.Missed(List.of()));
     }
 
     @Override

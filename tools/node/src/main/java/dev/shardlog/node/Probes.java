@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.Fault;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class Probes {
     }
 
     /**
-     * A rollout stops the next node once this one is ready, so a role with copies must have all of them by then.
+     * A rollout stops the next node once this one is ready, so a role with copies must have all of them by then, and no {@link Fault}.
      *
      * @param current whether the node hears the metadata, without which its state may be outdated
      */
@@ -39,7 +40,7 @@ final class Probes {
         Member self = state.members().get(name);
         boolean joined = self != null && self.up() && self.incarnation() == incarnation;
         boolean whole = switch (role) {
-            case METADATA, BROKER, OBJECT_STORE, OBJECT_LOG, INDEXER -> condition.ready();
+            case METADATA, BROKER, OBJECT_STORE, OBJECT_LOG, INDEXER -> Fault.canWork(role, condition);
             // What these two wait for later lies elsewhere, and would take every writer from its load balancer at once.
             case WRITER ->
                 hasServed

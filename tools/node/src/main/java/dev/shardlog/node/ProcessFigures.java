@@ -40,10 +40,10 @@ final class ProcessFigures {
             crossedBytes = credentials.zone().crossedBytes();
             plainBytes = credentials.zone().plainBytes();
             queryBytes = credentials.zone().queryBytes();
-            report(condition);
+            Condition whole = complete(condition);
+            presence.report(whole);
             node.probes()
-                    .observe(
-                            metadata.state(), metadata.reachable(), presence.name(), presence.incarnation(), condition);
+                    .observe(metadata.state(), metadata.reachable(), presence.name(), presence.incarnation(), whole);
         });
     }
 
@@ -53,12 +53,19 @@ final class ProcessFigures {
 
     private void report(Condition now) {
         condition = now;
+        presence.report(complete(now));
+    }
+
+    private Condition complete(Condition ofRole) {
         Map<String, Long> figures = new TreeMap<>(node.figures());
         figures.put(Condition.CPU_MICROS, cpuMicros);
         figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
         figures.put(Condition.CROSS_ZONE_PLAIN_BYTES, plainBytes);
         figures.put(Condition.CROSS_ZONE_QUERY_BYTES, queryBytes);
         List<String> problems = new ArrayList<>(node.diskMonitor().problems());
+        if (node.diskMonitor().isHung()) {
+            figures.put(Condition.DISK_HUNG, 1L);
+        }
         problems.addAll(node.keyring().problems());
         credentials
                 .tls()
@@ -78,6 +85,6 @@ final class ProcessFigures {
                 problems.add("its certificate ended at " + end + ", so no new connection to it or from it can be made");
             }
         });
-        presence.report(now.with(figures, problems));
+        return ofRole.with(figures, problems);
     }
 }

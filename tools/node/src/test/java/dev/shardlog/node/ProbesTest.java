@@ -54,6 +54,21 @@ class ProbesTest {
         assertThat(liveAndReady(probes)).containsExactly(200, 503);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "OBJECT_STORE, disk_hung, 503",
+        "BROKER, disk_hung, 503",
+        "METADATA, certificate_ended, 503",
+        "OBJECT_LOG, bucket_unreadable, 503",
+        "OBJECT_LOG, disk_hung, 200",
+        "INDEXER, bucket_unreadable, 200"
+    })
+    void aNodeIsNotReadyWhileAFaultStopsItsWork(Role role, String figure, int status) {
+        Probes probes = new Probes(role, () -> nowNs);
+        probes.observe(joined(role), true, "node", 7, new Condition("", Map.of(figure, 1L)));
+        assertThat(liveAndReady(probes)).containsExactly(200, status);
+    }
+
     @Test
     void aWriterIsNotReadyBeforeItHasOpenedAShard() {
         Probes probes = new Probes(Role.WRITER, () -> nowNs);

@@ -11,6 +11,7 @@ import dev.shardlog.cluster.Roster;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.status.AskCondition;
+import dev.shardlog.cluster.status.TryLinks;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -69,6 +70,7 @@ public final class Membership implements Presence {
             }
             return completedFuture(condition);
         });
+        metadata.network().serve(TryLinks.class, asked -> asked.runOn(metadata.network()));
 
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);

@@ -9,6 +9,8 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Reach;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,14 @@ public final class TakeoverOutlook {
     public boolean isGood(Shard shard, String heir) {
         List<String> missed = conditions.apply(heir).reach().missed();
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
+    }
+
+    /** Whether it is good, and the heir could then write. It must have heard the shard's backend within {@code silence}. */
+    public boolean canTakeOver(Shard shard, String heir, Duration silence) {
+        Reach reach = conditions.apply(heir).reach();
+        return isGood(shard, heir)
+                && !reach.cannotAppend()
+                && reach.contactWith(shard.backend()).isWithin(silence);
     }
 
     /** Whether it is good, and needs no fence. */
@@ -102,7 +112,6 @@ public final class TakeoverOutlook {
     }
 
     private boolean hasBucket(Member service) {
-        Condition said = conditions.apply(service.name());
-        return said.ready() && !said.figures().containsKey(Condition.BUCKET_UNREADABLE) && readsBucket.test(service);
+        return Fault.canWork(service.role(), conditions.apply(service.name())) && readsBucket.test(service);
     }
 }

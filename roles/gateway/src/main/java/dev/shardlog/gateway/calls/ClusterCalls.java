@@ -6,6 +6,7 @@ import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.status.Preflight;
+import dev.shardlog.cluster.status.TryLinks;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
@@ -61,6 +62,9 @@ public interface ClusterCalls {
 
     /** What this run of a node says of itself. It fails if another run has taken its place. */
     CompletableFuture<Condition> condition(Member run, Duration timeout);
+
+    /** Which of its peers a node does not reach. */
+    CompletableFuture<TryLinks.Missed> tryLinks(Address node, TryLinks links, Duration timeout);
 
     /** Completes if a writer answers at all. */
     default CompletableFuture<?> ping(Address writer, Duration timeout) {

@@ -11,6 +11,7 @@ import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.cluster.status.AskCondition;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
+import dev.shardlog.cluster.status.TryLinks;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.HoldNames;
@@ -101,6 +102,11 @@ public final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout) {
         return network.call(writer, new AskUnwritable(), timeout);
+    }
+
+    @Override
+    public CompletableFuture<TryLinks.Missed> tryLinks(Address node, TryLinks links, Duration timeout) {
+        return network.direct().call(node, links, timeout);
     }
 
     @Override

@@ -9,11 +9,13 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.status.TryLinks;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,10 @@ public final class Surveyor {
     /** Never fails. */
     public CompletableFuture<Optional<Map<String, Condition>>> conditions() {
         return attempt(METADATA_WAIT, metadata.conditions());
+    }
+
+    public Timings timings() {
+        return loop.timings();
     }
 
     public long nowMicros() {
@@ -165,6 +171,21 @@ public final class Surveyor {
         return askEach(
                 state.members().values().stream().filter(Member::up).toList(),
                 node -> cluster.condition(node, WRITER_WAIT));
+    }
+
+    /** Whom of the others each of these nodes does not reach, as far as it says. Never fails. */
+    public CompletableFuture<Map<String, TryLinks.Missed>> tryLinksAmong(List<Member> nodes) {
+        return askEach(
+                nodes,
+                node -> cluster.tryLinks(
+                        node.address(),
+                        new TryLinks(
+                                nodes.stream()
+                                        .filter(peer -> !peer.equals(node))
+                                        .map(Member::address)
+                                        .toList(),
+                                METADATA_WAIT.toMillis()),
+                        WRITER_WAIT));
     }
 
     private <T> CompletableFuture<Map<String, T>> askEach(

@@ -61,10 +61,13 @@ public final class NodeEndpoints {
     }
 
     private CompletableFuture<Reply> canStop(ApiCall call) {
-        return surveyor.survey()
-                .thenCompose(survey -> surveyor.askNodes(survey.state())
-                        .thenCompose(answered -> call.offload()
-                                .run(() -> Replies.ok(StopCheck.of(survey, answered, call.variable("node"))))));
+        String node = call.variable("node");
+        return surveyor.survey().thenCompose(survey -> {
+            var links = surveyor.tryLinksAmong(StopCheck.peersOf(node, survey.state()));
+            return surveyor.askNodes(survey.state())
+                    .thenCompose(answered -> links.thenCompose(missed -> call.offload()
+                            .run(() -> Replies.ok(StopCheck.of(survey, answered, missed, surveyor.timings(), node)))));
+        });
     }
 
     private Reply list(Predicate<Member> chosen, BiConsumer<Member, ObjectNode> describe) {

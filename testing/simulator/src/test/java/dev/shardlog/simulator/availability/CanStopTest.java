@@ -2,8 +2,12 @@ package dev.shardlog.simulator.availability;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.AskCondition;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
@@ -11,11 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @Tag("slow")
@@ -84,6 +90,69 @@ class CanStopTest {
         scene.runMillis(3000);
         scene.cluster.awaitGreen();
         assertThat(verdict(asked).get("reasons").toString()).isEqualTo("[]");
+    }
+
+    @Test
+    void aDeadSpareIsNoVoter() {
+        start(1, 3, BROKERS);
+        String spare = scene.cluster.add(Role.METADATA);
+        scene.cluster.awaitGreen();
+        scene.cluster.node(spare).kill();
+        assertThat(verdict("metadata-1").get("reasons")).isEmpty();
+
+        scene.cluster.node("metadata-1").kill();
+        scene.runMillis(3000);
+        assertThat(canStop("metadata-2")).isFalse();
+    }
+
+    @Test
+    void aMemberStaysWhileTheOthersDoNotReachEachOther() {
+        start(1, 3, BROKERS);
+        String leader = scene.cluster.leader();
+        List<String> others = scene.cluster.names(Role.METADATA).stream()
+                .filter(name -> !name.equals(leader))
+                .toList();
+        scene.world
+                .wires()
+                .drop(message -> List.of(message.from(), message.to()).containsAll(others));
+
+        assertThat(verdict(leader).get("reasons").toString()).contains("the metadata store needs 2 of");
+        assertThat(canStop(others.getFirst())).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aWriterStaysWhileTheOtherDoesNotReachTheBackend(String backend) {
+        start(1, 3, backend);
+        scene.world
+                .wires()
+                .drop(message -> message.from().equals("writer-2")
+                        && (message.to().startsWith("broker") || message.to().startsWith("object-log")));
+        scene.until(
+                "writer-1 has every shard",
+                () -> scene.cluster.state().shards().stream()
+                        .allMatch(shard -> shard.owner().equals("writer-1") && shard.isOpen()));
+
+        JsonNode verdict = verdict("writer-1");
+        assertThat(verdict.get("reasons").toString()).contains("taking over its shards", "cannot count on writer-2");
+        assertThat(verdict.get("away").toString()).contains("writer-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "metadata-1, disk_hung, metadata-2, the metadata store needs 2 of",
+        "indexer-1, disk_hung, indexer-2, partition 0 needs 1 of",
+        "writer-1, certificate_ended, writer-2, taking over its shards needs 1 of",
+        "object-log-1, bucket_unreadable, object-log-2, backend 'objects' needs 1 of",
+        "object-log-1, bucket_unfit, object-log-2, backend 'objects' needs 1 of"
+    })
+    void aNodeThatRunsAndCannotWorkDoesNotCount(String faulty, String figure, String asked, String reason) {
+        start(1, 3, OBJECTS);
+        Condition said = scene.cluster.condition(faulty).with(Map.of(figure, 1L), List.of());
+        scene.cluster.node(faulty).network().serve(AskCondition.class, question -> completedFuture(said));
+
+        assertThat(verdict(asked).get("reasons").toString()).contains(reason, "cannot count on " + faulty);
+        assertThat(canStop(faulty)).isTrue();
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class DiskMonitor {
     private static final int REMEMBERED_TICKS = 12;
     private static final int SLOW_TICKS_TO_REPORT = 8;
 
+    /** Callers give up on a call that is so much overdue. */
+    private static final Duration HUNG_CALL = Duration.ofMillis(1500);
+
+    private static final int HUNG_TICKS_TO_REPORT = 6;
+
     /** One call to the disk. */
     final class Call {
         private final String name;
@@ -39,6 +45,9 @@ public final class DiskMonitor {
 
         void end() {
             underWay.remove(this);
+            if (isHung()) {
+                hungSinceTick.set(true);
+            }
             if (isSlow()) {
                 slowSinceTick.set(
                         "its disk is slow: " + name + " took " + elapsed().toMillis() + " ms");
@@ -47,6 +56,10 @@ public final class DiskMonitor {
 
         private boolean isSlow() {
             return clockNs.getAsLong() - startNs > allowedNs;
+        }
+
+        private boolean isHung() {
+            return clockNs.getAsLong() - startNs > allowedNs + HUNG_CALL.toNanos();
         }
 
         private Duration elapsed() {
@@ -58,8 +71,13 @@ public final class DiskMonitor {
     private final Set<Call> underWay = ConcurrentHashMap.newKeySet();
     private final AtomicReference<@Nullable String> slowSinceTick = new AtomicReference<>();
 
+    private final AtomicBoolean hungSinceTick = new AtomicBoolean();
+
     /** A bit for each remembered tick, set if it was slow. The lowest is the latest. */
     private int slowTicks;
+
+    /** The same for the ticks that had a hung call. */
+    private int hungTicks;
 
     private String evidence = "";
 
@@ -91,7 +109,14 @@ public final class DiskMonitor {
 
     /** For {@code Condition.problems}. Call it on the loop. */
     public List<String> problems() {
-        return Integer.bitCount(slowTicks) >= SLOW_TICKS_TO_REPORT ? List.of(evidence) : List.of();
+        return Integer.bitCount(slowTicks) >= SLOW_TICKS_TO_REPORT || isHung() ? List.of(evidence) : List.of();
+    }
+
+    /** Whether the disk is too slow for anyone to count on it. Call it on the loop. */
+    public boolean isHung() {
+        // A disk that works again must not stay out of service for as long as it is remembered.
+        return Integer.bitCount(hungTicks) >= HUNG_TICKS_TO_REPORT
+                && Integer.numberOfTrailingZeros(hungTicks) < HUNG_TICKS_TO_REPORT;
     }
 
     /** Any thread may call. {@code name} is for an operator, such as "a sync". */
@@ -99,6 +124,10 @@ public final class DiskMonitor {
         Call call = new Call(name, bytes);
         underWay.add(call);
         return call;
+    }
+
+    private static int remember(int ticks, boolean latest) {
+        return (ticks << 1 | (latest ? 1 : 0)) & (1 << REMEMBERED_TICKS) - 1;
     }
 
     private void tick() {
@@ -109,7 +138,9 @@ public final class DiskMonitor {
                 .map(call -> "its disk is slow or hung: " + call.name + " has not ended after "
                         + call.elapsed().toMillis() + " ms")
                 .orElse(ended);
-        slowTicks = (slowTicks << 1 | (found == null ? 0 : 1)) & (1 << REMEMBERED_TICKS) - 1;
+        slowTicks = remember(slowTicks, found != null);
+        hungTicks = remember(
+                hungTicks, hungSinceTick.getAndSet(false) || underWay.stream().anyMatch(Call::isHung));
         if (found != null) {
             evidence = found;
         }

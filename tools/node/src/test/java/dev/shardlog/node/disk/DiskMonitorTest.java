@@ -44,9 +44,11 @@ class DiskMonitorTest {
         DiskMonitor.Call hung = monitor.begin("a sync", 0);
         world.runFor(Duration.ofSeconds(10));
         assertThat(monitor.problems()).singleElement().asString().contains("a sync has not ended");
+        assertThat(monitor.isHung()).isTrue();
 
         hung.end();
         world.runFor(Duration.ofSeconds(7));
+        assertThat(monitor.isHung()).isFalse();
         assertThat(monitor.problems()).isEmpty();
     }
 
@@ -66,7 +68,7 @@ class DiskMonitorTest {
         writeAndSync(100);
         world.runFor(Duration.ofMinutes(1));
         assertThat(monitor.problems()).containsExactly("its disk is slow: a sync took 1200 ms");
-
+        assertThat(monitor.isHung()).isFalse();
         slowMethod = "";
         world.runFor(Duration.ofSeconds(7));
         assertThat(monitor.problems()).isEmpty();
