@@ -153,8 +153,10 @@ public final class Searching {
             PinClient.Pin pin, SearchParameters parameters, byte[] body, UnaryOperator<SearchRequest> adapt) {
         long startNs = loop.nowNs();
         Work work = workOf(parameters, SuggestSteps.ofRequest());
-        Parser parser = (indexes, json, nowMillis, reserved) -> adapt.apply(
-                SearchRequest.parse(indexes, json.without("pit"), pin.memo().createdMillis(), reserved));
+        // A scroll is one search, but each search of a point in time has its own "now".
+        boolean isScroll = pin.id().key().startsWith(PinId.SCROLL);
+        Parser parser = (indexes, json, nowMillis, reserved) -> adapt.apply(SearchRequest.parse(
+                indexes, json.without("pit"), isScroll ? pin.memo().createdMillis() : nowMillis, reserved));
         return observed(
                         work,
                         parameters,

@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -315,6 +316,27 @@ class ScrollTest {
         assertMissing(first, "");
         assertMissing(second, "");
         assertThat(hitsOf(next(next(fourth, ""), ""))).hasSize(100);
+    }
+
+    @Test
+    void eachSearchOfAPointInTimeHasItsOwnNow() {
+        rig.create("offers", "{\"until\":{\"type\":\"date\"}}");
+        SearchParameters keep = new SearchParameters(Map.of("keep_alive", "5m"));
+        long nowMillis = rig.await(rig.client.pointsInTime().open("offers", keep))
+                .get("creation_time")
+                .longValue();
+        rig.append(Write.upsert("offers", "sale", "{\"until\":\"" + Instant.ofEpochMilli(nowMillis + 20_000) + "\"}"));
+        rig.refresh("offers");
+        JsonNode point = rig.await(rig.client.pointsInTime().open("offers", keep));
+        byte[] running = ("{\"pit\":{\"id\":" + point.get("pit_id")
+                        + "},\"query\":{\"range\":{\"until\":{\"gt\":\"now\"}}}}")
+                .getBytes(UTF_8);
+
+        assertThat(hitsOf(rig.await(rig.client.pointsInTime().search(SearchParameters.NONE, running))))
+                .hasSize(1);
+        rig.world.runFor(Duration.ofSeconds(30));
+        assertThat(hitsOf(rig.await(rig.client.pointsInTime().search(SearchParameters.NONE, running))))
+                .isEmpty();
     }
 
     private static List<JsonNode> hitsOf(JsonNode page) {

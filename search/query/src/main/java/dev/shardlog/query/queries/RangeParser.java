@@ -35,8 +35,8 @@ final class RangeParser {
         Unsupported.unlessDefault(options, "relation", "intersects");
         String from = end(fields, path, options, "gt", "gte", "from");
         String to = end(fields, path, options, "lt", "lte", "to");
-        boolean withFrom = !options.hasNonNull("gt") && Json.flag(options, "include_lower", true);
-        boolean withTo = !options.hasNonNull("lt") && Json.flag(options, "include_upper", true);
+        boolean withFrom = includes(options, "gt", "gte", "include_lower");
+        boolean withTo = includes(options, "lt", "lte", "include_upper");
         Field field = fields.leaf(path);
         if (options.hasNonNull("format") || options.hasNonNull("time_zone")) {
             DateFormat format = DateFormat.parse(
@@ -59,5 +59,18 @@ final class RangeParser {
             throw Failure.invalid("[range] takes [" + given.get(0) + "] or [" + given.get(1) + "], not both");
         }
         return given.isEmpty() ? null : fields.textOf(path, given.getFirst(), options.get(given.getFirst()));
+    }
+
+    /** As in OpenSearch, the last option that says so decides. */
+    private static boolean includes(JsonNode options, String without, String with, String flag) {
+        boolean included = true;
+        for (String name : options.propertyNames()) {
+            if (name.equals(flag)) {
+                included = Json.flag(options, flag, true);
+            } else if ((name.equals(without) || name.equals(with)) && options.hasNonNull(name)) {
+                included = name.equals(with);
+            }
+        }
+        return included;
     }
 }
