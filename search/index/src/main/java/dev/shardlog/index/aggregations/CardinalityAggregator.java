@@ -72,7 +72,7 @@ final class CardinalityAggregator {
         private final ColumnReader column;
         private final BytesRef missing;
 
-        /** 0 until a term is first met. */
+        /** 0 until a term is first met. Empty if the cache has no room. */
         private final AtomicLongArray built;
 
         TermHashes(Aggregator aggregator, CardinalityAggregation asked, SearchedSegment segment, ColumnReader column)
@@ -83,14 +83,15 @@ final class CardinalityAggregator {
                     asked.missing() == null
                             ? ""
                             : requireNonNull(asked.missing().term()));
-            this.built = segment.cached(
+            AtomicLongArray shared = segment.cachedIfRoom(
                     new HashesKey(Schema.scoped(
                             aggregator.scope.index(), asked.column().path())),
+                    (long) Long.BYTES * column.column().builtTerms(),
                     () -> {
                         aggregator.budget.spend(column.column().builtTerms());
                         return new AtomicLongArray(column.column().builtTerms());
-                    },
-                    known -> (long) Long.BYTES * known.length());
+                    });
+            this.built = shared != null ? shared : new AtomicLongArray(0);
         }
 
         long of(int number) throws IOException {

@@ -173,8 +173,12 @@ public final class TermDictionaries {
          * once all have been looked up.
          */
         AtomicIntegerArray idsIn(SearchedSegment segment, int builtTerms) throws IOException {
-            return segment.cached(
-                    numbering, () -> new AtomicIntegerArray(builtTerms + 1), known -> 4L * known.length());
+            return segment.kept(
+                    numbering,
+                    () -> segment.required(
+                            numbering,
+                            Integer.BYTES * (builtTerms + 1L),
+                            () -> new AtomicIntegerArray(builtTerms + 1)));
         }
     }
 }

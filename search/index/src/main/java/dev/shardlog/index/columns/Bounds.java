@@ -79,6 +79,10 @@ public final class Bounds {
         return filled[doc >> shift] != 1 << BLOCK_SHIFT;
     }
 
+    static long mostBytes(int maxDoc) {
+        return 17L * ((maxDoc >> BLOCK_SHIFT) + 1);
+    }
+
     long bytes() {
         return 17L * least.length + (occupied == null ? 0 : occupied.ramBytesUsed());
     }

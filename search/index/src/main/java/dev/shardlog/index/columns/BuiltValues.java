@@ -24,6 +24,11 @@ public record BuiltValues(LeafReader segment, String field, Form form) implement
         }
     }
 
+    /** It reads them all. */
+    public Census census() throws IOException {
+        return Census.of(segment.maxDoc(), this);
+    }
+
     int termCount() throws IOException {
         SortedSetDocValues terms = form == Form.TERMS ? segment.getSortedSetDocValues(field) : null;
         return terms == null ? 0 : Math.toIntExact(terms.getValueCount());

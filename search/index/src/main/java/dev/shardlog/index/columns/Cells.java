@@ -19,17 +19,11 @@ import org.jspecify.annotations.Nullable;
  * ones for the rest, and stay within the arrays.
  */
 final class Cells implements ValueSource {
-    /** With fewer than one document in this many, a hash table is the smaller. */
-    private static final int SPARSE = 32;
-
     /** A read ends with the document that brings it this many values. */
     static final int MOST_ENTRIES = 16_384;
 
     /** With more than this many of 64 documents to check, it is quicker to check them all. */
     private static final int MANY_IN_A_WORD = 16;
-
-    /** A smaller column is read whole sooner than a {@link Sketch} is put to use. */
-    private static final int LEAST_SKETCHED = 2048;
 
     private static final int SAMPLES = 256;
     private static final int RUN_STEP = 8;
@@ -47,33 +41,17 @@ final class Cells implements ValueSource {
     private char[] grades = new char[0];
     private int keysUsed;
     private int poolUsed = 1;
+    private int longest;
 
-    /** What decides the shape. */
-    private static final class Census implements Sink {
-        int documents;
-        long entries;
-        int longest;
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-
-        @Override
-        public void accept(int doc, long[] values, int count) {
-            documents++;
-            entries += count;
-            longest = Math.max(longest, count);
-            least = Math.min(least, values[0]);
-            greatest = Math.max(greatest, values[count - 1]);
-        }
-    }
-
-    /** @param growing whether to leave room, so that changes seldom need new arrays */
-    static Cells of(int maxDoc, ValueSource source, boolean growing) throws IOException {
-        Census census = new Census();
-        source.forEach(census);
-        Cells cells = new Cells(maxDoc, census, growing);
+    /**
+     * @param census that of the source
+     * @param growing whether to leave room, so that changes seldom need new arrays
+     */
+    static Cells of(Census census, ValueSource source, boolean growing) throws IOException {
+        Cells cells = new Cells(census, growing);
         source.forEach(cells::put);
-        if (cells.isPlain() && maxDoc >= LEAST_SKETCHED && cells.cells.bytes() > (long) Character.BYTES * maxDoc) {
-            cells.grade(maxDoc);
+        if (census.isSketched(growing)) {
+            cells.grade(census.maxDoc);
         }
         return cells;
     }
@@ -98,25 +76,20 @@ final class Cells implements ValueSource {
         return scale == null ? null : new Sketch(scale, grades, undo);
     }
 
-    private Cells(int maxDoc, Census census, boolean growing) {
-        long range = census.documents == 0 ? 0 : census.greatest - census.least;
-        boolean sparse = census.documents < maxDoc / SPARSE;
-        int places = sparse ? Integer.highestOneBit(census.documents + 1) * (growing ? 8 : 4) : maxDoc;
-        long most = range >>> 62 != 0 ? -1 : growing ? 2 * range + 1 : range + 1;
-        this.usualMostValues = sparse || census.documents == 0
+    private Cells(Census census, boolean growing) {
+        int places = census.places(growing);
+        this.usualMostValues = census.isSparse() || census.documents == 0
                 ? 0
                 : (int) Math.min(census.longest, Math.ceilDiv(2 * census.entries, census.documents));
-        this.keys = sparse ? new int[places] : null;
-        // With both the least and the greatest long, no number is left to mean "none".
-        if (census.longest > 1 || range == -1) {
-            long needed = 1 + census.documents + census.entries;
-            this.pool = new Packed(Math.toIntExact(growing ? needed + needed / 2 : needed), most | census.longest);
+        this.keys = census.isSparse() ? new int[places] : null;
+        if (census.needsPool()) {
+            this.pool = new Packed(Math.toIntExact(census.poolSize(growing)), census.most(growing));
             this.cells = new Packed(places, pool.size());
         } else {
             this.pool = null;
-            this.cells = new Packed(places, most);
+            this.cells = new Packed(places, census.most(growing));
         }
-        long spare = (pool != null ? pool : cells).most() - range;
+        long spare = (pool != null ? pool : cells).most() - census.range();
         this.bias = census.least - (spare - (spare >>> 1));
     }
 
@@ -318,6 +291,44 @@ final class Cells implements ValueSource {
                 && Arrays.stream(values).allMatch(value -> pool.fits(value - bias));
     }
 
+    /** Whether {@link #put} is sure to have room for all of these. */
+    boolean fits(Census coming) {
+        if (coming.documents == 0) {
+            return true;
+        }
+        Packed values = pool != null ? pool : cells;
+        long least = coming.least - bias;
+        long greatest = coming.greatest - bias;
+        return (keys == null || keysUsed + coming.documents <= keys.length / 2)
+                && Long.compareUnsigned(least, greatest) <= 0
+                && values.fits(greatest)
+                && (pool == null
+                        ? coming.longest == 1 && least != 0
+                        : coming.documents + coming.entries <= pool.size() - poolUsed && pool.fits(coming.longest));
+    }
+
+    /** About the most that new arrays would take, for these values and its own. */
+    long bytesWith(Census coming) {
+        Census all = new Census(coming.maxDoc);
+        all.documents = keys == null ? coming.maxDoc : keysUsed;
+        all.entries = pool == null ? all.documents : poolUsed;
+        all.longest = longest;
+        all.least = lowest;
+        all.greatest = highest;
+        all.add(coming);
+        return all.cellBytes(true);
+    }
+
+    /** At least as many values as it has. */
+    long mostEntries() {
+        return pool == null ? cells.size() : poolUsed;
+    }
+
+    /** At least as many as a document has. It reads memory only if some have over so many. */
+    int mostValuesOf(int doc, int few) {
+        return pool == null || longest <= few ? longest : (int) pool.get((int) cells.get(placeOf(doc)));
+    }
+
     void put(int doc, long[] values, int count) {
         if (scale != null) {
             grades[doc] = (char) (count == 0 ? Scale.EMPTY : scale.gradeOf(values[0]));
@@ -325,6 +336,9 @@ final class Cells implements ValueSource {
         if (count == 0) {
             cells.set(placeOf(doc), 0);
             return;
+        }
+        if (count > longest) {
+            longest = count;
         }
         if (values[0] < lowest) {
             lowest = values[0];

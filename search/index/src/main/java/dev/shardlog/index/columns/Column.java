@@ -54,13 +54,22 @@ public final class Column {
 
     private @Nullable WeakReference<Column> predecessor;
 
-    public static Column load(BuiltValues built) throws IOException {
-        return new Column(built, built);
+    /** The caller has reserved {@link #bytesToLoad} for the census of these values. */
+    public static Column load(BuiltValues built, Census census) throws IOException {
+        return new Column(built, census, built);
+    }
+
+    public static long bytesToLoad(Census census) {
+        return census.cellBytes(false) + Bounds.mostBytes(census.maxDoc);
     }
 
     Column(BuiltValues built, ValueSource values) throws IOException {
-        int maxDoc = built.segment().maxDoc();
-        Cells loaded = Cells.of(maxDoc, values, false);
+        this(built, Census.of(built.segment().maxDoc(), values), values);
+    }
+
+    private Column(BuiltValues built, Census census, ValueSource values) throws IOException {
+        int maxDoc = census.maxDoc;
+        Cells loaded = Cells.of(census, values, false);
         this.built = built;
         this.builtTerms = built.termCount();
         this.cells = loaded;
@@ -260,6 +269,6 @@ public final class Column {
                 }
             }
         };
-        cells = Cells.of(segment().maxDoc(), all, true);
+        cells = Cells.of(Census.of(segment().maxDoc(), all), all, true);
     }
 }

@@ -12,39 +12,55 @@ import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 
-/** A column at the instant of a view, as Lucene's doc values: a keyword's terms are those in use, numbered in their order. */
+/**
+ * A column at the instant of a view, as Lucene's doc values: a keyword's terms are those in use, numbered in their order. It holds
+ * nothing for each value, since lists may have billions. Each pass over it reads the column again.
+ */
 final class ColumnCopy {
-    private static final int BATCH = 4096;
+    private static final int BATCH = 512;
+
+    /** The {@link Entries} of so many are used again. */
+    private static final int BATCH_VALUES = 4096;
+
+    /** For each term: its ordinal, its number, and where its postings begin. */
+    private static final int BYTES_PER_TERM = Integer.BYTES + Integer.BYTES + Long.BYTES;
 
     private final View.Leaf leaf;
     private final Column column;
-    private final Entries entries = new Entries();
 
-    /** The column's term number for each ordinal. */
+    /** The column's term number for each ordinal, and the reverse. */
     private final int[] termNumbers;
+
+    private final int[] ordinals;
+
+    /** About the most that one takes, with its {@link ColumnPostings}. */
+    static long bytesFor(Column column) {
+        return !column.hasTerms()
+                ? 0
+                : (long) BYTES_PER_TERM * column.termCount()
+                        + Integer.BYTES
+                                * ColumnPostings.heldOf(
+                                        column.loadedCells().mostEntries(),
+                                        column.segment().maxDoc());
+    }
 
     ColumnCopy(View.Leaf leaf, Column column) throws IOException {
         this.leaf = leaf;
         this.column = column;
-        ColumnReader reader = leaf.read(column);
-        int maxDoc = column.segment().maxDoc();
-        int[] docs = new int[BATCH];
-        for (int from = 0; from < maxDoc; from += BATCH) {
-            int first = from;
-            Arrays.setAll(docs, i -> first + i);
-            reader.read(docs, Math.min(BATCH, maxDoc - from), batch -> entries.addAll(batch, 0, batch.size));
-        }
-        this.termNumbers = column.hasTerms() ? termsInOrder(reader) : new int[0];
-        if (column.hasTerms()) {
-            renumber();
+        this.termNumbers = column.hasTerms() ? termsInOrder(leaf.read(column)) : new int[0];
+        this.ordinals = new int[column.hasTerms() ? column.termCount() : 0];
+        for (int ordinal = 0; ordinal < termNumbers.length; ordinal++) {
+            ordinals[termNumbers[ordinal]] = ordinal;
         }
     }
 
     private int[] termsInOrder(ColumnReader reader) throws IOException {
         FixedBitSet used = new FixedBitSet(column.termCount());
-        for (int i = 0; i < entries.size; i++) {
-            used.set((int) entries.values[i]);
-        }
+        reader.forEach((doc, values, count) -> {
+            for (int i = 0; i < count; i++) {
+                used.set((int) values[i]);
+            }
+        });
         List<Integer> added = new ArrayList<>();
         used.forEach(column.builtTerms(), used.length(), 0, added::add);
         added.sort(Comparator.comparing(column::addedTerm));
@@ -65,25 +81,22 @@ final class ColumnCopy {
         return ordered;
     }
 
-    private void renumber() {
-        int[] ordinals = new int[column.termCount()];
-        for (int ordinal = 0; ordinal < termNumbers.length; ordinal++) {
-            ordinals[termNumbers[ordinal]] = ordinal;
-        }
-        for (int from = 0, to = 0; from < entries.size; from = to) {
-            for (; to < entries.size && entries.docs[to] == entries.docs[from]; to++) {
-                entries.values[to] = ordinals[(int) entries.values[to]];
-            }
-            Arrays.sort(entries.values, from, to);
-        }
-    }
-
     Column column() {
         return column;
     }
 
-    Entries entries() {
-        return entries;
+    /** Gives each document's ordinals, which do not rise. */
+    void forEachOrdinal(ValueSource.Sink sink) throws IOException {
+        leaf.read(column).forEach((doc, values, count) -> {
+            renumber(values, 0, count);
+            sink.accept(doc, values, count);
+        });
+    }
+
+    private void renumber(long[] values, int from, int to) {
+        for (int i = from; i < to; i++) {
+            values[i] = ordinals[(int) values[i]];
+        }
     }
 
     SortedNumericDocValues numbers() {
@@ -95,38 +108,61 @@ final class ColumnCopy {
     }
 
     private final class Numbers extends SortedNumericDocValues {
+        private final ColumnReader reader = leaf.read(column);
+        private final int maxDoc = column.segment().maxDoc();
+        private final int[] batch = new int[Math.clamp(BATCH_VALUES / Math.max(1, column.usualMostValues()), 1, BATCH)];
+
+        /** The values of some documents, which end before {@code unread}. */
+        private final Entries entries = new Entries();
+
+        private int unread;
         private int doc = -1;
         private int first;
         private int next;
         private int end;
 
         @Override
-        public boolean advanceExact(int target) {
-            first = target == doc ? first : startOf(target);
-            doc = target;
-            next = first;
-            end = first;
-            while (end < entries.size && entries.docs[end] == doc) {
-                end++;
+        public boolean advanceExact(int target) throws IOException {
+            if (target != doc) {
+                readFrom(target);
+                first = DocSet.gallop(entries.docs, end, entries.size, target);
+                end = DocSet.gallop(entries.docs, first, entries.size, target + 1);
+                doc = target;
+                if (column.hasTerms()) {
+                    renumber(entries.values, first, end);
+                    Arrays.sort(entries.values, first, end);
+                }
             }
+            next = first;
             return end > first;
         }
 
-        private int startOf(int target) {
-            return end == entries.size || entries.docs[end] >= target
-                    ? end
-                    : DocSet.seek(entries.docs, end, entries.size, target);
+        private void readFrom(int target) throws IOException {
+            if (target >= unread) {
+                Arrays.setAll(batch, i -> target + i);
+                entries.size = 0;
+                end = 0;
+                int count = Math.min(batch.length, maxDoc - target);
+                unread = target + reader.readUntil(1, batch, count, read -> entries.addAll(read, 0, read.size));
+            }
         }
 
         @Override
-        public int advance(int target) {
-            end = startOf(target);
-            advanceExact(end == entries.size ? NO_MORE_DOCS : entries.docs[end]);
+        public int advance(int target) throws IOException {
+            for (int from = target; from < maxDoc; from = unread) {
+                readFrom(from);
+                int place = DocSet.gallop(entries.docs, end, entries.size, from);
+                if (place < entries.size) {
+                    advanceExact(entries.docs[place]);
+                    return doc;
+                }
+            }
+            doc = NO_MORE_DOCS;
             return doc;
         }
 
         @Override
-        public int nextDoc() {
+        public int nextDoc() throws IOException {
             return advance(doc + 1);
         }
 
@@ -147,12 +183,12 @@ final class ColumnCopy {
 
         @Override
         public long cost() {
-            return Math.min(entries.size, column.segment().maxDoc());
+            return maxDoc;
         }
     }
 
     private final class Keywords extends SortedSetDocValues {
-        private final Numbers ordinals = new Numbers();
+        private final Numbers values = new Numbers();
         private final ColumnReader terms = leaf.read(column);
 
         @Override
@@ -167,37 +203,37 @@ final class ColumnCopy {
 
         @Override
         public long nextOrd() {
-            return ordinals.nextValue();
+            return values.nextValue();
         }
 
         @Override
         public int docValueCount() {
-            return ordinals.docValueCount();
+            return values.docValueCount();
         }
 
         @Override
-        public boolean advanceExact(int target) {
-            return ordinals.advanceExact(target);
+        public boolean advanceExact(int target) throws IOException {
+            return values.advanceExact(target);
         }
 
         @Override
-        public int advance(int target) {
-            return ordinals.advance(target);
+        public int advance(int target) throws IOException {
+            return values.advance(target);
         }
 
         @Override
-        public int nextDoc() {
-            return ordinals.nextDoc();
+        public int nextDoc() throws IOException {
+            return values.nextDoc();
         }
 
         @Override
         public int docID() {
-            return ordinals.docID();
+            return values.docID();
         }
 
         @Override
         public long cost() {
-            return ordinals.cost();
+            return values.cost();
         }
     }
 }

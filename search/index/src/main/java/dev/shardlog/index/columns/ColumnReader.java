@@ -40,8 +40,14 @@ public final class ColumnReader {
 
     /** Gives the values of some rising documents, in batches that divide no document's. Each lasts for its call. */
     public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
+        var _ = readUntil(count, docs, count, batches);
+    }
+
+    /** The same, but only until it has read so many of them. Returns how many it has. */
+    int readUntil(int enough, int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
         Entries entries = Entries.borrow();
-        for (int from = 0; from < count; ) {
+        int from = 0;
+        while (from < enough) {
             int to = readNow(docs, from, Math.min(count, from + BATCH), entries);
             List<OldValues> patches = undo.afterReading();
             for (int i = patches.size() - 1; i >= 0; i--) {
@@ -51,6 +57,7 @@ public final class ColumnReader {
             batches.accept(entries);
         }
         entries.giveBack();
+        return from;
     }
 
     /** Keeps the documents of a rising list that have a value in one or more ranges, and returns how many they are. */

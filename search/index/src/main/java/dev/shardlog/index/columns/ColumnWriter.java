@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BytesRef;
@@ -17,6 +18,12 @@ final class ColumnWriter {
 
     /** Added terms are kept until they number this many more than twice those that were in use at the last count. */
     private static final int SPARE_TERMS = 1024;
+
+    /** Up to so many old and new values take less than the changed row, which is counted. */
+    private static final int FEW_VALUES = 16;
+
+    /** A new value is in an array that doubles, and then in one of its document. */
+    private static final int BYTES_PER_NEW_VALUE = 3 * Long.BYTES;
 
     private static final long[][] NO_VALUES = {};
 
@@ -34,14 +41,23 @@ final class ColumnWriter {
     private final SegmentColumns segment;
     private long countedBytes;
 
+    /** The changes for which it has {@linkplain #reserve reserved} since the last view. */
+    private Census coming;
+
+    /** For the new arrays that those may need, and for their long lists. */
+    private long grownBytes;
+
+    private long listBytes;
+
     ColumnWriter(SegmentColumns segment, Column column) {
         this.segment = segment;
         this.column = column;
+        this.coming = new Census(column.segment().maxDoc());
         recount();
     }
 
     private void recount() {
-        long bytes = column.changingBytes();
+        long bytes = column.changingBytes() + grownBytes + listBytes;
         segment.root.bytes += bytes - countedBytes;
         countedBytes = bytes;
     }
@@ -54,6 +70,49 @@ final class ColumnWriter {
     /** Whether the field's terms belong in postings too. Any thread may call. */
     boolean isIndexed() {
         return indexed;
+    }
+
+    /**
+     * Counts the heap that a change will take when it is published, or returns false if that is more than is free. One value can
+     * make all the cells eight times as wide, and a short write can replace a long list, which views then keep.
+     *
+     * @param count how many values the document gets, from {@code least} to {@code greatest}
+     */
+    boolean reserve(int doc, int count, long least, long greatest, LongSupplier freeBytes) {
+        Cells cells = column.loadedCells();
+        Census all = new Census(coming.maxDoc);
+        all.add(coming);
+        all.add(count, least, greatest);
+        long grown = cells.fits(all) ? 0 : cells.bytesWith(all);
+        long old = cells.mostValuesOf(doc, FEW_VALUES / 2);
+        long lists = count + old <= FEW_VALUES ? 0 : (long) BYTES_PER_NEW_VALUE * count + Long.BYTES * old;
+        if (grown > grownBytes || lists > 0) {
+            if (Math.max(0, grown - grownBytes) + lists > freeBytes.getAsLong()) {
+                return false;
+            }
+            grownBytes = Math.max(grown, grownBytes);
+            listBytes += lists;
+            recount();
+        }
+        coming.add(count, least, greatest);
+        return true;
+    }
+
+    /** Like {@link #reserve}, for terms that may all be new. */
+    boolean reserveForTerms(int doc, int count, LongSupplier freeBytes) {
+        return reserve(doc, count, 0, (long) column.termCount() + count, freeBytes);
+    }
+
+    boolean hasReserved() {
+        return grownBytes + listBytes > 0;
+    }
+
+    /** Call once the changes that it has reserved for are written, or will not come. */
+    void release() {
+        coming = new Census(coming.maxDoc);
+        grownBytes = 0;
+        listBytes = 0;
+        recount();
     }
 
     long[] numbersOf(List<String> terms, boolean inPostings) throws IOException {
@@ -132,7 +191,7 @@ final class ColumnWriter {
             revision.bytes += column.changingBytes();
             forgetUnusedTerms(revision.number);
         }
-        recount();
+        release();
     }
 
     /** A keyword that gets ever new values would otherwise keep them all. Term numbers change, so it takes a new column. */

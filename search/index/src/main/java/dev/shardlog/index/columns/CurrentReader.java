@@ -71,6 +71,7 @@ final class CurrentReader extends FilterLeafReader {
 
     private synchronized ColumnCopy copyOf(Column column) throws IOException {
         if (lastCopy == null || !lastCopy.column().equals(column)) {
+            lastCopy = null;
             lastCopy = new ColumnCopy(leaf, column);
         }
         return lastCopy;

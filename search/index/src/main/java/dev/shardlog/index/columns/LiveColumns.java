@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DocValues;
@@ -32,9 +35,23 @@ import org.jspecify.annotations.Nullable;
  * {@link #acquire}. After an exception it can only be closed.
  */
 public final class LiveColumns implements AutoCloseable {
+    private static final LongSupplier UNLIMITED = () -> Long.MAX_VALUE;
+
+    /** Whether a change can be made in its column. */
+    public enum Room {
+        /** The document has these values already. */
+        NEEDLESS,
+        RESERVED,
+        LACKING
+    }
+
     private final List<SegmentColumns> segments = new CopyOnWriteArrayList<>();
     private final List<SegmentColumns> dropped = new ArrayList<>();
     private final List<ColumnWriter> changedColumns = new ArrayList<>();
+    private final List<ColumnWriter> reserving = new ArrayList<>();
+
+    /** The columns of the segments that are prepared, and not yet added. */
+    private final AtomicLong aheadBytes = new AtomicLong();
 
     /** From the oldest whose view may be held to the newest. */
     private final Deque<Revision> chain = new ArrayDeque<>(List.of(new Revision(0, Map.of())));
@@ -89,12 +106,30 @@ public final class LiveColumns implements AutoCloseable {
         SegmentColumns segment = new SegmentColumns(reader, documents, spaces, null);
         for (SegmentColumns each : withChildren(segment).toList()) {
             for (FieldInfo field : each.reader().getFieldInfos()) {
-                if (changing.contains(field.name) && shownBytes + segment.bytes < mostBytes / 2) {
-                    writerOf(each, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET);
+                if (changing.contains(field.name) && shownBytes + aheadBytes.get() < mostBytes / 2) {
+                    var _ = load(
+                            each,
+                            field.name,
+                            field.getDocValuesType() == DocValuesType.SORTED_SET,
+                            bytes -> reserveAhead(segment, bytes));
                 }
             }
         }
+        AtomicLong own = segment.aheadBytes;
+        if (own.get() > 0) {
+            reader.getReaderCacheHelper().addClosedListener(key -> aheadBytes.addAndGet(-own.getAndSet(0)));
+        }
         return segment;
+    }
+
+    private boolean reserveAhead(SegmentColumns segment, long bytes) {
+        boolean fits = shownBytes + aheadBytes.addAndGet(bytes) <= mostBytes / 2;
+        if (fits) {
+            segment.aheadBytes.addAndGet(bytes);
+        } else {
+            aheadBytes.addAndGet(-bytes);
+        }
+        return fits;
     }
 
     private static Stream<SegmentColumns> withChildren(SegmentColumns segment) {
@@ -105,6 +140,7 @@ public final class LiveColumns implements AutoCloseable {
     public void add(SegmentColumns segment) {
         segment.reader().incRef();
         segments.add(segment);
+        aheadBytes.addAndGet(-segment.aheadBytes.getAndSet(0));
     }
 
     public void drop(SegmentColumns segment) {
@@ -130,34 +166,62 @@ public final class LiveColumns implements AutoCloseable {
         return segment.liveCount();
     }
 
-    /** Replaces a document's values of a field, which may be new to the segment. They may be none, and in any order. */
+    /**
+     * Replaces a document's values of a field, which may be new to the segment. They may be none, and in any order. To keep to a
+     * budget, call {@link #reserveNumbers} first.
+     */
     public void setNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
-        if (loadForNumbers(segment, doc, field, values)) {
-            set(writerOf(segment, field, false), doc, sorted(values));
+        if (segment.isLoaded(field) || reserveNumbers(segment, doc, field, values, UNLIMITED) == Room.RESERVED) {
+            set(requireNonNull(segment.writers.get(field)), doc, sorted(values));
         }
     }
 
-    /** Loads the column if {@link #setNumbers} would, and changes no value. Returns false if that would have nothing to do. */
-    public boolean loadForNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
-        if (segment.isLoaded(field)) {
-            return true;
-        }
-        if (!wasBuiltWith(segment.reader(), doc, field, sorted(values))) {
-            writerOf(segment, field, false);
-        }
-        return segment.isLoaded(field);
-    }
-
-    /** Like {@link #loadForNumbers}. */
-    public boolean loadForKeywords(SegmentColumns segment, int doc, String field, List<String> terms)
+    /** Loads the column and counts what else {@link #setNumbers} will take, unless that is more than is free. No value changes. */
+    public Room reserveNumbers(SegmentColumns segment, int doc, String field, long[] values, LongSupplier freeBytes)
             throws IOException {
-        if (segment.isLoaded(field)) {
-            return true;
+        ColumnWriter writer = segment.writers.get(field);
+        if (writer == null && wasBuiltWith(segment.reader(), doc, field, sorted(values))) {
+            return Room.NEEDLESS;
         }
-        if (!wasBuiltWith(segment.reader(), doc, field, terms)) {
-            writerOf(segment, field, true);
+        writer = writer != null ? writer : load(segment, field, false, bytes -> bytes <= freeBytes.getAsLong());
+        if (writer == null) {
+            return Room.LACKING;
         }
-        return segment.isLoaded(field);
+
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (long value : values) {
+            least = Math.min(least, value);
+            greatest = Math.max(greatest, value);
+        }
+        boolean listed = writer.hasReserved();
+        return noted(writer, listed, writer.reserve(doc, values.length, least, greatest, freeBytes));
+    }
+
+    /** Like {@link #reserveNumbers}. */
+    public Room reserveKeywords(
+            SegmentColumns segment, int doc, String field, List<String> terms, LongSupplier freeBytes)
+            throws IOException {
+        ColumnWriter writer = segment.writers.get(field);
+        if (writer == null && wasBuiltWith(segment.reader(), doc, field, terms)) {
+            return Room.NEEDLESS;
+        }
+        // A column of terms is copied when it forgets those that are unused.
+        writer = writer != null ? writer : load(segment, field, true, bytes -> bytes <= freeBytes.getAsLong() / 2);
+        if (writer == null) {
+            return Room.LACKING;
+        }
+
+        boolean listed = writer.hasReserved();
+        return noted(writer, listed, writer.reserveForTerms(doc, terms.size(), freeBytes));
+    }
+
+    /** A change may not come after all, so the next view ends every reservation. */
+    private Room noted(ColumnWriter writer, boolean listed, boolean reserved) {
+        if (!listed && writer.hasReserved()) {
+            reserving.add(writer);
+        }
+        return reserved ? Room.RESERVED : Room.LACKING;
     }
 
     private static long[] sorted(long[] values) {
@@ -172,8 +236,8 @@ public final class LiveColumns implements AutoCloseable {
     /** Like {@link #setNumbers}. */
     public void setKeywords(SegmentColumns segment, int doc, String field, boolean indexed, List<String> terms)
             throws IOException {
-        if (loadForKeywords(segment, doc, field, terms)) {
-            ColumnWriter writer = writerOf(segment, field, true);
+        if (segment.isLoaded(field) || reserveKeywords(segment, doc, field, terms, UNLIMITED) == Room.RESERVED) {
+            ColumnWriter writer = requireNonNull(segment.writers.get(field));
             set(writer, doc, writer.numbersOf(terms, indexed));
         }
     }
@@ -204,13 +268,21 @@ public final class LiveColumns implements AutoCloseable {
         return found.equals(new HashSet<>(terms));
     }
 
-    private static ColumnWriter writerOf(SegmentColumns segment, String field, boolean hasTerms) throws IOException {
-        ColumnWriter writer = segment.writers.get(field);
-        if (writer == null) {
-            writer = new ColumnWriter(
-                    segment, Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
-            segment.writers.put(field.intern(), writer);
+    /** Null if the room that it takes is refused. */
+    private static @Nullable ColumnWriter load(
+            SegmentColumns segment, String field, boolean hasTerms, LongPredicate room) throws IOException {
+        Long known = segment.refusedBytes.get(field);
+        if (known != null && !room.test(known)) {
+            return null;
         }
+        BuiltValues built = new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms));
+        Census census = built.census();
+        if (known == null && !room.test(Column.bytesToLoad(census))) {
+            segment.refusedBytes.put(field, Column.bytesToLoad(census));
+            return null;
+        }
+        ColumnWriter writer = new ColumnWriter(segment, Column.load(built, census));
+        segment.writers.put(field.intern(), writer);
         return writer;
     }
 
@@ -227,6 +299,8 @@ public final class LiveColumns implements AutoCloseable {
             writer.write(requireNonNull(replaced.get(writer.column())).docs(), revision);
         }
         changedColumns.clear();
+        reserving.forEach(ColumnWriter::release);
+        reserving.clear();
         chainBytes += revision.bytes;
         show(new View(segments, revision));
         // A dead link that has reached the collector's old generation would drag all later ones there.

@@ -11,13 +11,18 @@ final class Packed {
 
     /** @param most unsigned */
     Packed(int size, long most) {
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(most);
         this.size = size;
-        this.width = bits <= 8 ? 1 : bits <= 16 ? 2 : bits <= 32 ? 4 : 8;
+        this.width = widthOf(most);
         this.bytes = new byte[width == 1 ? size : 0];
         this.chars = new char[width == 2 ? size : 0];
         this.ints = new int[width == 4 ? size : 0];
         this.longs = new long[width == 8 ? size : 0];
+    }
+
+    /** In bytes. */
+    static int widthOf(long most) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(most);
+        return bits <= 8 ? 1 : bits <= 16 ? 2 : bits <= 32 ? 4 : 8;
     }
 
     int size() {

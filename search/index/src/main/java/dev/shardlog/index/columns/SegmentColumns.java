@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
@@ -19,6 +20,12 @@ public final class SegmentColumns {
 
     /** The fields that have changed, or are likely to. */
     final Map<String, ColumnWriter> writers = new ConcurrentHashMap<>();
+
+    /** By field, what a column that was not loaded would have taken. Finding that out reads all its values. */
+    final Map<String, Long> refusedBytes = new HashMap<>();
+
+    /** What was loaded ahead for it, until it joins its partition or is closed. */
+    final AtomicLong aheadBytes = new AtomicLong();
 
     /** The heap that their columns take. */
     long bytes;

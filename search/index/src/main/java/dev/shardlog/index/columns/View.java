@@ -203,6 +203,16 @@ public final class View implements AutoCloseable {
             return new Leaf(child, revision, child.copies, List.of(), reader.apply(found.space()));
         }
 
+        /** About the most that a merge takes to read its {@link #current} columns, or those of its children. */
+        public long bytesToCopy() {
+            long most = 0;
+            for (ColumnWriter writer : segment.writers.values()) {
+                most = Math.max(
+                        most, writer.column().changed().count() == 0 ? 0 : ColumnCopy.bytesFor(writer.column()));
+            }
+            return children.stream().mapToLong(Leaf::bytesToCopy).reduce(most, Math::max);
+        }
+
         /** As plain Lucene, with the view's values and live documents. It needs no closing. */
         public LeafReader current() {
             return new CurrentReader(this);

@@ -136,6 +136,11 @@ public final class Budget {
         return heldBytes.get();
     }
 
+    /** Counts what the search keeps of a segment until it ends. */
+    public void retain(long bytes) {
+        memory.add(bytes);
+    }
+
     /** Counts what it takes to search one index, until {@link #endIndex}. */
     public void borrow(long bytes) {
         memory.add(bytes);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.index.columns.ChildSpace;
+import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.store.Schema;
 import java.io.IOException;
 import java.util.Arrays;
@@ -23,14 +24,13 @@ public final class Join {
     /** The parent of what lies at another path. */
     public static final int NONE = -1;
 
-    private record CacheKey(String countField) {}
+    private record CacheKey(String countField, boolean listsParents) {}
 
-    /** @param starts for each parent and one more; with no children, those of the next */
-    private record Links(int[] starts, char[] counts, int[] parents, int mostChildren) {
-        long bytes() {
-            return 6L * starts.length + 4L * parents.length;
-        }
-    }
+    /**
+     * @param starts for each parent and one more; with no children, those of the next
+     * @param parents for each child. Null if there was no room, and a parent is then sought among the starts
+     */
+    private record Links(int[] starts, char[] counts, int @Nullable [] parents, int mostChildren) {}
 
     private final String index;
     private final SearchedSegment parents;
@@ -58,10 +58,7 @@ public final class Join {
         if (children == null) {
             return null;
         }
-        Links links = parents.kept(
-                new CacheKey(countField),
-                () -> load(parents.reader(), countField, children.reader(), field),
-                Links::bytes);
+        Links links = parents.kept(new CacheKey(countField, true), () -> linksOf(parents, countField, children, field));
         Join join = new Join(index, parents, children, links);
         parents.lastJoin = join;
         return join;
@@ -73,11 +70,27 @@ public final class Join {
         return parents == null ? null : of(parents, index, children.path());
     }
 
-    private static Links load(LeafReader parents, String countField, LeafReader children, String path)
+    private static Links linksOf(SearchedSegment parents, String countField, SearchedSegment children, String path)
+            throws IOException {
+        long bytes = (long) (Integer.BYTES + Character.BYTES) * parents.maxDoc();
+        Links whole = parents.cachedIfRoom(
+                new CacheKey(countField, true),
+                bytes + (long) Integer.BYTES * children.maxDoc(),
+                () -> load(parents.reader(), countField, children.reader(), path, true));
+        return whole != null
+                ? whole
+                : parents.required(
+                        new CacheKey(countField, false),
+                        bytes,
+                        () -> load(parents.reader(), countField, children.reader(), path, false));
+    }
+
+    private static Links load(
+            LeafReader parents, String countField, LeafReader children, String path, boolean listsParents)
             throws IOException {
         int[] starts = new int[parents.maxDoc() + 1];
         char[] counts = new char[parents.maxDoc()];
-        int[] parentOf = new int[children.maxDoc()];
+        int[] parentOf = new int[listsParents ? children.maxDoc() : 0];
         Arrays.fill(parentOf, NONE);
         NumericDocValues stored = DocValues.getNumeric(parents, countField);
         DocIdSetIterator members = requireNonNullElse(
@@ -85,15 +98,17 @@ public final class Join {
         int most = 0;
         int child = members.nextDoc();
         for (int parent = 0; parent < counts.length; parent++) {
-            starts[parent] = Math.min(child, parentOf.length);
+            starts[parent] = Math.min(child, children.maxDoc());
             counts[parent] = (char) (stored.advanceExact(parent) ? stored.longValue() : 0);
             most = Math.max(most, counts[parent]);
             for (int left = counts[parent]; left > 0; left--, child = members.nextDoc()) {
-                parentOf[child] = parent;
+                if (listsParents) {
+                    parentOf[child] = parent;
+                }
             }
         }
-        starts[counts.length] = parentOf.length;
-        return new Links(starts, counts, parentOf, most);
+        starts[counts.length] = children.maxDoc();
+        return new Links(starts, counts, listsParents ? parentOf : null, most);
     }
 
     /** The same links, to another instant of the children. */
@@ -119,7 +134,12 @@ public final class Join {
     }
 
     public int parentOf(int child) {
-        return links.parents[child];
+        int[] listed = links.parents;
+        if (listed != null) {
+            return listed[child];
+        }
+        int parent = DocSet.seek(links.starts, 0, links.counts.length, child + 1) - 1;
+        return parent >= 0 && child < endOf(parent) ? parent : NONE;
     }
 
     /** Of one parent. */

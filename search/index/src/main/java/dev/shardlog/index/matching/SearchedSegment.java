@@ -3,6 +3,7 @@ package dev.shardlog.index.matching;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.columns.BuiltValues;
+import dev.shardlog.index.columns.Census;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -12,7 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
@@ -30,9 +33,25 @@ public final class SearchedSegment {
     /** A search remembers what it has learnt of so many fields. */
     private static final int MOST_FIELDS = 8;
 
+    private static final LongConsumer UNCOUNTED = bytes -> {};
+
     private record ColumnKey(String field, BuiltValues.Form form) {}
 
     private record DemandKey(Object key) {}
+
+    /** Makes a structure from a column's values as they were built. */
+    interface Loader<T> {
+        T load(Census census) throws IOException;
+    }
+
+    /** What doing without a structure has cost so far. */
+    private static final class Demand {
+        final AtomicLong spent = new AtomicLong();
+        final AtomicBoolean loading = new AtomicBoolean();
+
+        /** Null until it is first due. Taking it reads all the values. */
+        volatile @Nullable Census census;
+    }
 
     private record Known(
             SearchedField field, int count, @Nullable Known before) {}
@@ -53,14 +72,29 @@ public final class SearchedSegment {
 
     private final SegmentCache cache;
     private final SegmentCache.Slot slot;
+    private final LongConsumer memory;
 
-    /** @param place among the segments of the search */
+    /** One for which no memory is counted. */
     public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) {
-        this(leaf, place, cache, null, "");
+        this(leaf, place, cache, UNCOUNTED);
+    }
+
+    /**
+     * @param place among the segments of the search
+     * @param memory is told beforehand of what the search has to keep itself, and may throw
+     */
+    public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache, LongConsumer memory) {
+        this(leaf, place, cache, memory, null, "");
     }
 
     private SearchedSegment(
-            View.Leaf leaf, int place, SegmentCache cache, @Nullable SearchedSegment root, String path) {
+            View.Leaf leaf,
+            int place,
+            SegmentCache cache,
+            LongConsumer memory,
+            @Nullable SearchedSegment root,
+            String path) {
+        this.memory = memory;
         this.root = root == null ? this : root;
         this.path = path;
         this.leaf = leaf;
@@ -85,7 +119,7 @@ public final class SearchedSegment {
         }
         View.Leaf children =
                 root.leaf.childrenAt(other, space -> new ChildDocuments(root.leaf.documents(), space, index, other));
-        return children == null ? null : new SearchedSegment(children, place, cache, root, other);
+        return children == null ? null : new SearchedSegment(children, place, cache, memory, root, other);
     }
 
     /** These and all that have their nested objects, for counting terms. */
@@ -93,7 +127,7 @@ public final class SearchedSegment {
         List<SearchedSegment> all = new ArrayList<>(segments);
         for (SearchedSegment segment : segments) {
             for (View.Leaf children : segment.leaf.children()) {
-                all.add(new SearchedSegment(children, all.size(), segment.cache));
+                all.add(new SearchedSegment(children, all.size(), segment.cache, segment.memory));
             }
         }
         return all;
@@ -117,14 +151,29 @@ public final class SearchedSegment {
         return cache.get(slot, key, loader, bytes);
     }
 
-    /** Like {@link #cached}, but a search loads it only once, even if the cache has no room for it. */
+    /** Like {@link #cached}, for what may be large. Null if the cache has no room for so many bytes. */
+    public <T> @Nullable T cachedIfRoom(Object key, long bytes, IOSupplier<T> loader) throws IOException {
+        return cache.getIfRoom(slot, key, bytes, loader, any -> bytes);
+    }
+
+    /** The same, for what the search cannot do without. If the cache has no room, it takes the search's memory, or fails. */
+    public <T> T required(Object key, long bytes, IOSupplier<T> loader) throws IOException {
+        T shared = cachedIfRoom(key, bytes, loader);
+        if (shared != null) {
+            return shared;
+        }
+        memory.accept(bytes);
+        return loader.get();
+    }
+
+    /** Gets something only once in a search, although the cache may have no room for it. */
     @SuppressWarnings("unchecked")
-    public <T> T kept(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
+    public <T> T kept(Object key, IOSupplier<T> source) throws IOException {
         synchronized (root) {
             root.kept = root.kept != null ? root.kept : new HashMap<>();
             Map<Object, Object> known = root.kept;
             if (!known.containsKey(key)) {
-                known.put(key, cached(key, loader, bytes));
+                known.put(key, source.get());
             }
             return (T) requireNonNull(known.get(key));
         }
@@ -152,7 +201,7 @@ public final class SearchedSegment {
     }
 
     SearchedSegment atNewest(Map<String, Column> columns) {
-        return new SearchedSegment(leaf.atNewest(columns), place, cache, path.isEmpty() ? null : root, path);
+        return new SearchedSegment(leaf.atNewest(columns), place, cache, UNCOUNTED, path.isEmpty() ? null : root, path);
     }
 
     boolean has(Object key, Object value) {
@@ -216,31 +265,55 @@ public final class SearchedSegment {
 
     private ColumnReader built(ColumnKey key) throws IOException {
         BuiltValues values = new BuiltValues(reader(), key.field(), key.form());
-        Column loaded =
-                onDemand(key, COST_OF_OPENING, maxDoc() / WORTH_LOADING, () -> Column.load(values), Column::bytes);
-        return leaf.read(loaded != null ? loaded : new Column(values, demandFor(key)::addAndGet));
+        Column loaded = onDemand(
+                key,
+                COST_OF_OPENING,
+                maxDoc() / WORTH_LOADING,
+                values,
+                Column::bytesToLoad,
+                census -> Column.load(values, census),
+                Column::bytes);
+        return leaf.read(loaded != null ? loaded : new Column(values, demandFor(key).spent::addAndGet));
     }
 
     /**
-     * Like {@link #cached}, but null until doing without has cost about as much as loading. So a rare search loads nothing,
+     * Like {@link #cached}, but null until doing without has cost about as much as loading, and while there is no room. So a rare search loads nothing,
      * nobody waits for another's loading, and a cache that is too small costs only a few times what none would.
      *
      * @param without what this call costs if it gets nothing
+     * @param mostTaken what the loader takes
      */
     @SuppressWarnings("unchecked")
-    <T> @Nullable T onDemand(Object key, long without, long price, IOSupplier<T> loader, ToLongFunction<T> bytes)
+    <T> @Nullable T onDemand(
+            Object key,
+            long without,
+            long price,
+            BuiltValues values,
+            ToLongFunction<Census> mostTaken,
+            Loader<T> loader,
+            ToLongFunction<T> bytes)
             throws IOException {
         Object loaded = cache.peek(slot, key);
         if (loaded != null) {
             return (T) loaded;
         }
-        boolean due = without >= price
-                || (demandFor(key).getAndUpdate(spent -> spent >= price ? 0 : spent + without) >= price
-                        && !cache.isLoading(slot, key));
-        return due ? cached(key, loader, bytes) : null;
+        Demand demand = demandFor(key);
+        boolean due =
+                without >= price || demand.spent.getAndUpdate(spent -> spent >= price ? 0 : spent + without) >= price;
+        if (!due || !demand.loading.compareAndSet(false, true)) {
+            return null;
+        }
+        try {
+            Census known = demand.census;
+            Census census = known != null ? known : values.census();
+            demand.census = census;
+            return cache.getIfRoom(slot, key, mostTaken.applyAsLong(census), () -> loader.load(census), bytes);
+        } finally {
+            demand.loading.set(false);
+        }
     }
 
-    private AtomicLong demandFor(Object key) throws IOException {
-        return cached(new DemandKey(key), AtomicLong::new, any -> 0);
+    private Demand demandFor(Object key) throws IOException {
+        return cached(new DemandKey(key), Demand::new, any -> 0);
     }
 }

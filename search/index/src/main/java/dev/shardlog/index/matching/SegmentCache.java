@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a table with a {@link Row} for each key and a {@link Slot} for each segment. A search asks every segment for the same
  * keys, so it waits for memory to find a row only once. A value goes with its segment. A row goes when room is needed and it has
  * not been used for a whole turn.
+ *
+ * <p>What can be large is loaded only {@linkplain #getIfRoom if there is room}. Searches may hold it after it has gone, so no more is
+ * loaded while much has gone during their {@link Visit}s.
  */
 public final class SegmentCache {
     /** What a row takes besides its arrays. */
@@ -53,11 +56,21 @@ public final class SegmentCache {
     private final Map<IndexReader.CacheKey, Slot> slots = new ConcurrentHashMap<>();
     private final BitSet takenSlots = new BitSet();
     private final AtomicLong bytes = new AtomicLong();
+    private final Evicted evicted = new Evicted();
+
+    /** What is reserved for the values that are being loaded. */
+    private final AtomicLong loadingBytes = new AtomicLong();
 
     /** Guards the iterator, which says how far eviction has come. */
     private final ReentrantLock evicting = new ReentrantLock();
 
     private Iterator<Row> nextRows = Collections.emptyIterator();
+
+    /** The time in which a search may hold what it gets. */
+    public interface Visit extends AutoCloseable {
+        @Override
+        void close();
+    }
 
     /** One segment's place in every row. Another segment gets its number only when it has been emptied. */
     static final class Slot {
@@ -82,6 +95,11 @@ public final class SegmentCache {
             }
             return value;
         }
+
+        /** Null if the load has failed, or has yet to begin. */
+        synchronized @Nullable Object join() {
+            return value;
+        }
     }
 
     /** What the segments have under one key. Reading takes no lock. */
@@ -94,6 +112,11 @@ public final class SegmentCache {
         private long rowBytes;
         private boolean dropped;
         private boolean used = true;
+
+        /** Whether its values are of those that room is reserved for. */
+        private boolean large;
+
+        private long reservedBytes;
 
         Row(Object key) {
             this.key = key;
@@ -153,6 +176,8 @@ public final class SegmentCache {
                 count(size - sizes[slot.number]);
                 sizes[slot.number] = size;
                 used = true;
+            } else if (dropped && large) {
+                evicted.add(size);
             }
         }
 
@@ -161,6 +186,18 @@ public final class SegmentCache {
                 slot.filled.remove(this);
                 clear(slot);
             }
+        }
+
+        /** Counts a value that is about to be loaded, if one key may have that much more. */
+        synchronized boolean reserve(long more) {
+            large = true;
+            boolean fits = rowBytes + reservedBytes + more <= mostBytes / 2;
+            reservedBytes += fits ? more : 0;
+            return fits;
+        }
+
+        synchronized void release(long reserved) {
+            reservedBytes -= reserved;
         }
 
         synchronized long bytes() {
@@ -182,6 +219,9 @@ public final class SegmentCache {
         synchronized void drop() {
             dropped = true;
             rows.remove(key, this);
+            if (large) {
+                evicted.add(rowBytes);
+            }
             count(-rowBytes);
             for (Slot owner : owners) {
                 if (owner != null) {
@@ -204,6 +244,10 @@ public final class SegmentCache {
 
     long bytes() {
         return bytes.get();
+    }
+
+    public Visit visit() {
+        return evicted.beginSearch();
     }
 
     Slot slotOf(SegmentColumns segment) {
@@ -244,11 +288,6 @@ public final class SegmentCache {
         return value instanceof Loading ? null : value;
     }
 
-    boolean isLoading(Slot slot, Object key) {
-        Row row = rows.get(key);
-        return row != null && row.get(slot) != null;
-    }
-
     @SuppressWarnings("unchecked")
     <T> T get(Slot slot, Object key, IOSupplier<T> loader, ToLongFunction<T> size) throws IOException {
         Object known = peek(slot, key);
@@ -265,6 +304,44 @@ public final class SegmentCache {
         row.replace(slot, loading, value, VALUE_BYTES + size.applyAsLong(value));
         makeRoom();
         return value;
+    }
+
+    /**
+     * Like {@link #get}, but it makes room first, and gives null if it cannot.
+     *
+     * @param mostTaken what the loader takes
+     */
+    @SuppressWarnings("unchecked")
+    <T> @Nullable T getIfRoom(Slot slot, Object key, long mostTaken, IOSupplier<T> loader, ToLongFunction<T> size)
+            throws IOException {
+        Object known = peek(slot, key);
+        if (known != null) {
+            return (T) known;
+        }
+
+        Row row = rows.computeIfAbsent(key, Row::new);
+        // Those who miss it together share one load, which the first has reserved for.
+        if (row.get(slot) instanceof Loading loading && loading.join() instanceof Object loaded) {
+            return (T) loaded;
+        }
+        if (!row.reserve(mostTaken)) {
+            return null;
+        }
+        try {
+            if (loadingBytes.addAndGet(mostTaken) + evicted.bytes() > mostBytes / 2) {
+                return null;
+            }
+            bytes.addAndGet(mostTaken);
+            try {
+                makeRoom();
+            } finally {
+                bytes.addAndGet(-mostTaken);
+            }
+            return get(slot, key, loader, size);
+        } finally {
+            loadingBytes.addAndGet(-mostTaken);
+            row.release(mostTaken);
+        }
     }
 
     /** One key may have half of the cache. With more it would drive out all else, and then itself. */

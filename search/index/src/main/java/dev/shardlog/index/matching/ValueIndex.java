@@ -1,12 +1,14 @@
 package dev.shardlog.index.matching;
 
 import dev.shardlog.index.columns.BuiltValues;
+import dev.shardlog.index.columns.Census;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.columns.ValueSource;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ final class ValueIndex {
 
     /** Building one takes about as long as reading the column this many times. */
     private static final int SCANS_PER_BUILD = 16;
+
+    private static final int MOST_LISTED = 1 << 16;
 
     private record CacheKey(String field, BuiltValues.Form form) {}
 
@@ -37,8 +41,17 @@ final class ValueIndex {
                 new CacheKey(values.field(), values.form()),
                 1,
                 SCANS_PER_BUILD,
-                () -> new ValueIndex(values),
+                values,
+                ValueIndex::bytesToBuild,
+                census -> new ValueIndex(values),
                 index -> 4L * index.docs.length + 12L * index.starts.length);
+    }
+
+    /** A document's number for each value, and half a byte for the groups while they are sorted. */
+    private static long bytesToBuild(Census census) {
+        return census.entries() > ArrayUtil.MAX_ARRAY_LENGTH
+                ? Census.BOUNDLESS
+                : Integer.BYTES * census.entries() + census.entries() / 2;
     }
 
     private ValueIndex(ValueSource source) throws IOException {
@@ -80,12 +93,20 @@ final class ValueIndex {
     /** Every document that was built with a value in the ranges, and some others. */
     DocSet candidates(Ranges ranges, int maxDoc) {
         IntArrayList found = new IntArrayList();
+        DocSet all = DocSet.Listed.EMPTY;
         int done = 0;
         for (int i = 0; i < ranges.froms().length; i++) {
             int from = Math.max(done, starts[groupOf(ranges.froms()[i])]);
             done = starts[groupOf(ranges.tos()[i]) + 1];
-            found.add(docs, from, done - from);
+            // With long lists, a few documents can have millions of the values.
+            for (; from < done; from += MOST_LISTED) {
+                found.add(docs, from, Math.min(MOST_LISTED, done - from));
+                if (found.size() >= MOST_LISTED) {
+                    all = DocSet.grow(all, found.toArray(), maxDoc);
+                    found.clear();
+                }
+            }
         }
-        return DocSet.grow(DocSet.Listed.EMPTY, found.toArray(), maxDoc);
+        return DocSet.grow(all, found.toArray(), maxDoc);
     }
 }

@@ -61,7 +61,9 @@ public final class Finder {
     }
 
     public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {
-        return TermCounter.of(SearchedSegment.withChildren(segmentsOf(partitions, search)), search, budget);
+        try (SegmentCache.Visit _ = cache.visit()) {
+            return TermCounter.of(SearchedSegment.withChildren(segmentsOf(partitions, search, budget)), search, budget);
+        }
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
@@ -78,50 +80,62 @@ public final class Finder {
             Budget budget,
             @Nullable HitsAhead ahead)
             throws IOException {
-        List<SearchedSegment> segments = segmentsOf(partitions, search);
-        List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
-        Scoring scoring = statistics == null
-                ? new Scoring(TermCounter.of(counted, search, budget), null)
-                : new Scoring(statistics, new TermCounter(counted, budget));
-        HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, ahead);
-        List<IndexerMessages.Part> parts = new ArrayList<>();
-        for (Search.Scope scope : search.scopes()) {
-            Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
-            parts.add(
-                    budget.profiling() == null
-                            ? aggregate(
-                                    segments, search, parts.size(), translator, hits.find(scope, translator), budget)
-                            : profiled(segments, search, parts.size(), translator, hits, budget));
-            budget.endIndex();
+        try (SegmentCache.Visit _ = cache.visit()) {
+            List<SearchedSegment> segments = segmentsOf(partitions, search, budget);
+            List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
+            Scoring scoring = statistics == null
+                    ? new Scoring(TermCounter.of(counted, search, budget), null)
+                    : new Scoring(statistics, new TermCounter(counted, budget));
+            HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, ahead);
+            List<IndexerMessages.Part> parts = new ArrayList<>();
+            for (Search.Scope scope : search.scopes()) {
+                Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
+                parts.add(
+                        budget.profiling() == null
+                                ? aggregate(
+                                        segments,
+                                        search,
+                                        parts.size(),
+                                        translator,
+                                        hits.find(scope, translator),
+                                        budget)
+                                : profiled(segments, search, parts.size(), translator, hits, budget));
+                budget.endIndex();
+            }
+            return new IndexerMessages.Parts(
+                    parts, budget.answerBytes(), budget.hasTimedOut(), null, scoring.expansions());
         }
-        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut(), null, scoring.expansions());
     }
 
     /** Surveys, and then searches by these partitions' own statistics, if the gateway will be able to correct the scores. */
     public IndexerMessages.Parts draft(List<View> partitions, Search search, Budget budget) throws IOException {
-        List<SearchedSegment> segments = segmentsOf(partitions, search);
-        List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
-        Statistics own = TermCounter.of(counted, search, budget);
-        Scoring scoring = new Scoring(own, new TermCounter(counted, budget));
-        HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, null);
-        List<IndexerMessages.Part> parts = new ArrayList<>();
-        List<Draft> drafts = new ArrayList<>();
-        for (Search.Scope scope : search.scopes()) {
-            Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
-            Clause query = translator.translate(scope.query(), true);
-            Drafter drafter = new Drafter(query);
-            // The gateway may have judged the search by an older mapping.
-            if (!drafter.isAble() || scoring.hasReweighed() || (parts.isEmpty() && !search.onlyRanksByStatistics())) {
-                return new IndexerMessages.Parts(
-                        List.of(), own.bytes(), false, new IndexerMessages.Drafts(own, List.of()));
+        try (SegmentCache.Visit _ = cache.visit()) {
+            List<SearchedSegment> segments = segmentsOf(partitions, search, budget);
+            List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
+            Statistics own = TermCounter.of(counted, search, budget);
+            Scoring scoring = new Scoring(own, new TermCounter(counted, budget));
+            HitFinder hits = new HitFinder(segments, search, workers, forecasts, budget, null);
+            List<IndexerMessages.Part> parts = new ArrayList<>();
+            List<Draft> drafts = new ArrayList<>();
+            for (Search.Scope scope : search.scopes()) {
+                Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
+                Clause query = translator.translate(scope.query(), true);
+                Drafter drafter = new Drafter(query);
+                // The gateway may have judged the search by an older mapping.
+                if (!drafter.isAble()
+                        || scoring.hasReweighed()
+                        || (parts.isEmpty() && !search.onlyRanksByStatistics())) {
+                    return new IndexerMessages.Parts(
+                            List.of(), own.bytes(), false, new IndexerMessages.Drafts(own, List.of()));
+                }
+                HitFinder.Found found = hits.find(scope, () -> query, translator);
+                drafts.add(drafter.write(found.chosen(), own, budget));
+                parts.add(aggregate(segments, search, parts.size(), translator, found, budget));
+                budget.endIndex();
             }
-            HitFinder.Found found = hits.find(scope, () -> query, translator);
-            drafts.add(drafter.write(found.chosen(), own, budget));
-            parts.add(aggregate(segments, search, parts.size(), translator, found, budget));
-            budget.endIndex();
+            return new IndexerMessages.Parts(
+                    parts, budget.answerBytes(), budget.hasTimedOut(), new IndexerMessages.Drafts(own, drafts));
         }
-        return new IndexerMessages.Parts(
-                parts, budget.answerBytes(), budget.hasTimedOut(), new IndexerMessages.Drafts(own, drafts));
     }
 
     private IndexerMessages.Part aggregate(
@@ -179,29 +193,32 @@ public final class Finder {
     }
 
     public List<Words> lookUp(List<View> partitions, List<Lookup> lookups, Budget budget) throws IOException {
-        List<SearchedSegment> segments = segmentsOf(
-                partitions,
-                Search.counting(lookups.stream()
-                        .map(lookup -> new Search.Scope(lookup.index(), new MatchAll(), null, List.of()))
-                        .toList()));
-        List<Words> found = new ArrayList<>();
-        for (Lookup lookup : lookups) {
-            found.add(budget.analysing(
-                    lookup.text(),
-                    () -> lookup.completing() == null
-                            ? new WordCounter(SearchedSegment.withChildren(segments), lookup, budget).run()
-                            : new Completer(lookup, lookup.completing(), budget).run(segments)));
+        try (SegmentCache.Visit _ = cache.visit()) {
+            List<SearchedSegment> segments = segmentsOf(
+                    partitions,
+                    Search.counting(lookups.stream()
+                            .map(lookup -> new Search.Scope(lookup.index(), new MatchAll(), null, List.of()))
+                            .toList()),
+                    budget);
+            List<Words> found = new ArrayList<>();
+            for (Lookup lookup : lookups) {
+                found.add(budget.analysing(
+                        lookup.text(),
+                        () -> lookup.completing() == null
+                                ? new WordCounter(SearchedSegment.withChildren(segments), lookup, budget).run()
+                                : new Completer(lookup, lookup.completing(), budget).run(segments)));
+            }
+            return found;
         }
-        return found;
     }
 
     /** Largest first: good hits that are found early rule out more, and threads that share them end together. */
-    private List<SearchedSegment> segmentsOf(List<View> partitions, Search search) throws IOException {
+    private List<SearchedSegment> segmentsOf(List<View> partitions, Search search, Budget budget) throws IOException {
         List<View.Leaf> leaves = new ArrayList<>();
         partitions.forEach(view -> leaves.addAll(view.leaves()));
         leaves.sort(Comparator.comparingInt(leaf -> -leaf.live().length()));
         List<SearchedSegment> segments = new ArrayList<>(leaves.size());
-        leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache)));
+        leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache, budget::retain)));
         for (SearchedSegment segment : segments) {
             requireFields(segment, search);
         }

@@ -27,10 +27,13 @@ record InputBlock(BytesRef first, int mostWeight, String leastText) {
             throws IOException {
         BytesRef head = BytesRef.deepCopyOf(
                 new BytesRef(start.bytes, start.offset, Math.min(start.length, 1 + CompletionTerms.HEAD_BYTES)));
+        CacheKey key = new CacheKey(field, head);
         return segment.kept(
-                new CacheKey(field, head),
-                () -> read(Terms.getTerms(segment.reader(), field).iterator(), head, budget),
-                blocks -> blocks.stream().mapToLong(InputBlock::bytes).sum());
+                key,
+                () -> segment.cached(
+                        key,
+                        () -> read(Terms.getTerms(segment.reader(), field).iterator(), head, budget),
+                        blocks -> blocks.stream().mapToLong(InputBlock::bytes).sum()));
     }
 
     /** The place of the first block that begins after a term. */

@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a document's columns from the values of one row to those of another. */
@@ -38,7 +38,7 @@ final class ColumnChanges implements LiveValues.Sink {
     private static final TermMaker.Bounds IN_PLACE = new TermMaker.Bounds(4 << 20, 32_000_000, false);
 
     private final LiveColumns columns;
-    private final BooleanSupplier hasRoom;
+    private final LongSupplier freeBytes;
     private final FieldNames names = new FieldNames();
     private final List<Value> values = new ArrayList<>();
     private final TermMaker.Output toValues = new TermMaker.Output() {
@@ -58,17 +58,17 @@ final class ColumnChanges implements LiveValues.Sink {
     /** Null for a child that was not indexed, since its index had been deleted. */
     private @Nullable Target target;
 
-    /** @param hasRoom whether another column may be loaded */
-    ColumnChanges(LiveColumns columns, BooleanSupplier hasRoom) {
+    /** @param freeBytes what the columns may take beyond what they have */
+    ColumnChanges(LiveColumns columns, LongSupplier freeBytes) {
         this.columns = columns;
-        this.hasRoom = hasRoom;
+        this.freeBytes = freeBytes;
     }
 
     static LiveValues.Changes between(Mapping mapping, Row before, Row after) {
         return sink -> LiveValues.compare(mapping, before.skeleton(), after.skeleton(), sink);
     }
 
-    /** What {@link #make} has to do, with the columns for it loaded. Null if they do not all fit. No value changes yet. */
+    /** What {@link #make} has to do, with the heap for it reserved. Null if they do not all fit. No value changes yet. */
     @Nullable
     List<Edit> prepare(SegmentColumns segment, int doc, Mapping mapping, LiveValues.Changes changes)
             throws IOException {
@@ -88,19 +88,19 @@ final class ColumnChanges implements LiveValues.Sink {
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
             Target at = edit.target();
-            if (at.segment().isLoaded(edit.field())) {
-                edits.add(edit);
-                continue;
-            }
-            if (!hasRoom.getAsBoolean()) {
+            if (!at.segment().isLoaded(edit.field()) && freeBytes.getAsLong() < 0) {
                 return null;
             }
-            boolean differs = switch (edit) {
-                case Numbers numbers -> columns.loadForNumbers(at.segment(), at.doc(), edit.field(), numbers.values());
+            LiveColumns.Room room = switch (edit) {
+                case Numbers numbers ->
+                    columns.reserveNumbers(at.segment(), at.doc(), edit.field(), numbers.values(), freeBytes);
                 case Keywords keywords ->
-                    columns.loadForKeywords(at.segment(), at.doc(), edit.field(), keywords.terms());
+                    columns.reserveKeywords(at.segment(), at.doc(), edit.field(), keywords.terms(), freeBytes);
             };
-            if (differs) {
+            if (room == LiveColumns.Room.LACKING) {
+                return null;
+            }
+            if (room == LiveColumns.Room.RESERVED) {
                 edits.add(edit);
             }
         }

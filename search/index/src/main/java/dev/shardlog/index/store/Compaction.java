@@ -63,7 +63,7 @@ record Compaction(List<TableSegment> segments, long freed, long written, boolean
             if (added <= other.segment().stored.fields() * 3 / 4
                     && wider.cardinality() <= mostFields
                     && !chosen.contains(other.segment())
-                    && MergeRules.hasRoom(chosen, other.segment())) {
+                    && MergeRules.hasRoom(chosen, other.segment(), mostFields)) {
                 chosen.add(other.segment());
                 union = wider;
                 fields += other.segment().stored.fields();

@@ -44,6 +44,12 @@ final class MergeRules {
     /** A merge takes some kilobytes for each field, however few documents its segments have. */
     private static final long EASY_FIELDS = 25_000;
 
+    /** A merge keeps each document's place, key and mark until it ends. */
+    static final long BYTES_PER_DOCUMENT = 32;
+
+    /** So many take about as much heap in a merge as one field. */
+    private static final long DOCUMENTS_FOR_A_FIELD = 96;
+
     private volatile long mostFields;
     private final long slackBytes;
 
@@ -209,7 +215,7 @@ final class MergeRules {
                     || (chosen.size() < MOST_SEGMENTS
                             && fields + next.stored.fields() <= room
                             && bytesOf(chosen) + next.liveBytes() <= mostBytes
-                            && hasRoom(chosen, next))) {
+                            && hasRoom(chosen, next, mostFields))) {
                 chosen.add(next);
                 fields += next.stored.fields();
             }
@@ -217,11 +223,13 @@ final class MergeRules {
         return chosen;
     }
 
-    /** Whether one segment can hold them all. */
-    static boolean hasRoom(List<TableSegment> chosen, TableSegment next) {
+    /** Whether one segment can hold them all, and the heap of so many fields has room to write their documents. */
+    static boolean hasRoom(List<TableSegment> chosen, TableSegment next, long mostFields) {
         return bytesOf(chosen) + next.liveBytes() <= MOST_BYTES
                 && chosen.stream().mapToLong(segment -> segment.liveCount).sum() + next.liveCount
-                        <= SourceFile.MOST_DOCUMENTS
+                        <= Math.min(
+                                SourceFile.MOST_DOCUMENTS,
+                                Math.min(mostFields, Integer.MAX_VALUE) * DOCUMENTS_FOR_A_FIELD)
                 && chosen.stream()
                                         .mapToLong(segment -> segment.stored.children())
                                         .sum()

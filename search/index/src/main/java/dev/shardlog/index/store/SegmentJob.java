@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * or else on being closed.
  *
  * @param fields about how many Lucene fields it will have in memory
- * @param heapBytes about the most that the words and values which it indexes take meanwhile
+ * @param heapBytes about the most that its documents, words and values take meanwhile
  * @param fieldsByIndex the parts of {@code fields} that it can do {@link #without}
  * @param withdrawal for {@link DueJobs#withdraw}; only a merge has one
  */

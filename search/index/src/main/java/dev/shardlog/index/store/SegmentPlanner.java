@@ -191,9 +191,13 @@ final class SegmentPlanner {
         long fields = Math.min(
                 rules.mostFields(),
                 inputs.stream().mapToLong(input -> input.stored.fields()).sum());
+        long heapBytes = parts.stream()
+                .mapToLong(part -> MergeRules.BYTES_PER_DOCUMENT * part.leaf().liveCount()
+                        + part.leaf().bytesToCopy())
+                .sum();
         return new SegmentJob(
                 fields,
-                0,
+                heapBytes,
                 Map.of(),
                 none -> {
                     try (view) {

@@ -41,7 +41,7 @@ final class ShownDocuments {
         this.mostChangedBytes = mostChangedBytes;
         this.hints = new KeyHints(mostChangedBytes / 16);
         this.columns = columns;
-        this.columnChanges = new ColumnChanges(columns, this::hasRoomInColumns);
+        this.columnChanges = new ColumnChanges(columns, this::freeColumnBytes);
     }
 
     /** Changes the budget of changed rows and columns. Any thread may call. */
@@ -246,7 +246,7 @@ final class ShownDocuments {
     /** The same, for a caller that knows how the rows differ. */
     @Nullable
     List<Edit> prepare(Place place, @Nullable Mapping mapping, LiveValues.Changes changes) throws IOException {
-        if (changedBytes > mostChangedBytes || !hasRoomInColumns()) {
+        if (changedBytes > mostChangedBytes || freeColumnBytes() < 0) {
             return null;
         }
         return mapping == null || place.isSetAside()
@@ -281,7 +281,7 @@ final class ShownDocuments {
     }
 
     /** Columns have what rows leave of their common budget, and a little in any case. */
-    private boolean hasRoomInColumns() {
-        return columns.bytes() <= Math.max(mostChangedBytes / 8, mostChangedBytes - changedBytes);
+    private long freeColumnBytes() {
+        return Math.max(mostChangedBytes / 8, mostChangedBytes - changedBytes) - columns.bytes();
     }
 }

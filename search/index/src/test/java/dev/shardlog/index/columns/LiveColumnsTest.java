@@ -28,10 +28,8 @@ class LiveColumnsTest {
     private static ColumnReader readerOf(View view, String field, boolean hasTerms) throws IOException {
         View.Leaf leaf = view.leaves().getFirst();
         Column changing = leaf.changing(field);
-        return leaf.read(
-                changing != null
-                        ? changing
-                        : Column.load(new BuiltValues(leaf.segment().reader(), field, BuiltValues.Form.of(hasTerms))));
+        BuiltValues built = new BuiltValues(leaf.segment().reader(), field, BuiltValues.Form.of(hasTerms));
+        return leaf.read(changing != null ? changing : Column.load(built, built.census()));
     }
 
     private static List<List<Long>> valuesOf(ColumnReader reader) throws IOException {

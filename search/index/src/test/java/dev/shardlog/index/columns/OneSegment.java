@@ -3,12 +3,14 @@ package dev.shardlog.index.columns;
 import dev.shardlog.documents.writes.Document;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
@@ -19,11 +21,18 @@ public final class OneSegment implements AutoCloseable {
     public final SegmentColumns segment;
 
     public OneSegment(int documents) throws IOException {
+        this(
+                documents,
+                doc -> List.of(
+                        new SortedNumericDocValuesField("n", 0), new SortedSetDocValuesField("k", new BytesRef("0"))));
+    }
+
+    /** With other fields. */
+    public OneSegment(int documents, IntFunction<List<IndexableField>> fields) throws IOException {
         Directory folder = new ByteBuffersDirectory();
         try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig().setRAMBufferSizeMB(256))) {
             for (int doc = 0; doc < documents; doc++) {
-                writer.addDocument(List.of(
-                        new SortedNumericDocValuesField("n", 0), new SortedSetDocValuesField("k", new BytesRef("0"))));
+                writer.addDocument(fields.apply(doc));
             }
         }
         try (DirectoryReader reader = DirectoryReader.open(folder)) {

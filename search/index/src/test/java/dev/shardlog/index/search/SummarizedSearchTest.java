@@ -125,6 +125,11 @@ class SummarizedSearchTest {
                 // A new finder has had no search, and so has no summary.
                 Finder joining = new Finder(new SegmentWorkers(Runnable::run, 1, 1), 1 << 30);
                 assertThat(answer(summarizing, searched, search)).as(body).isEqualTo(answer(joining, searched, search));
+                if (i == 1) {
+                    // With no cache, a child's parent is sought, not listed.
+                    Finder cramped = new Finder(new SegmentWorkers(Runnable::run, 1, 1), 0);
+                    assertThat(answer(cramped, searched, search)).as(body).isEqualTo(answer(joining, searched, search));
+                }
                 searched.forEach(View::close);
                 writes.get();
             }

@@ -76,6 +76,28 @@ class StoreMemoryTest {
         assertChangesFit(copy, 3, n -> Write.set("shop", "id-" + n, prices.apply(n)));
     }
 
+    /** The column does not fit; or only until one value makes it wider; or only without the old lists that views keep. */
+    @ParameterizedTest
+    @CsvSource({"2000,1,1", "200,9000000000000000000,1", "200,1,400"})
+    void aShortChangeOfLongListsStaysWithinTheBudget(int length, long value, int inOneRound) throws Exception {
+        Copy copy = copy("{\"stock\":{\"type\":\"long\"}}");
+        copy.changedBytes = 100 * BUDGET;
+        copy.reopen();
+        fill(copy, DOCUMENTS, doc -> "{\"stock\":[" + "3,".repeat(length) + "4]}");
+        copy.settle();
+        copy.store.jobs().limit(BUDGET, BUDGET);
+
+        for (int n = 0; n < inOneRound; n++) {
+            history.append(Write.set("shop", "id-" + n, "{\"stock\":" + value + "}"));
+        }
+        try (View _ = copy.store.acquire()) {
+            copy.apply(Integer.MAX_VALUE);
+            assertThat(copy.store.changedBytes()).isLessThan(BUDGET * 5 / 4);
+        }
+        copy.settle();
+        ViewCheck.of(history, copy).run();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 100})
     void aCheckpointOfALargerHeap(int fields) throws Exception {
