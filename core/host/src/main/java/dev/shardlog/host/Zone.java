@@ -2,7 +2,6 @@ package dev.shardlog.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.util.Native;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -28,7 +27,7 @@ public final class Zone {
                 : UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
         if (tag != UNNAMED) {
             // Unpacking zstd takes many milliseconds, which no loop should wait for.
-            Native.load();
+            NativeLibraries.loadZstd();
         }
     }
 

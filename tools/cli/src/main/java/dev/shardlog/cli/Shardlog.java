@@ -107,6 +107,7 @@ public final class Shardlog {
 
     public static void main(String[] words) {
         NodeMain.shortenDnsCache();
+        NodeMain.chooseFolderOfLibraries();
         System.exit(commandLine().execute(words));
     }
 

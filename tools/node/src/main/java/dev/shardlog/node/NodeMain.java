@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.host.NativeLibraries;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.roles.JvmHeap;
 import dev.shardlog.runtime.Failure;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +53,11 @@ public final class NodeMain {
             if (NodeConfig.servesHttp(config.role())) {
                 HeapPlan.requireLeastHeap(JvmHeap.mostBytes());
             }
+            Path data = file.resolveSibling(config.data()).toAbsolutePath();
+            // The data folder does not exist before the first start.
+            if (!NativeLibraries.chooseFolder(List.of(data, data.resolveSibling(""), home()))) {
+                NativeLibraries.loadZstd();
+            }
             try (Node _ = Node.start(config, file, NodeMain::halt, node -> stopOnSignal(node, file))) {
                 LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());
                 if (Boolean.getBoolean(ATTACHED)) {
@@ -62,6 +69,15 @@ public final class NodeMain {
         } catch (IOException | InterruptedException | RuntimeException failed) {
             halt(failed);
         }
+    }
+
+    /** For a command that is no node. Most need no native code, so it refuses nothing. */
+    public static void chooseFolderOfLibraries() {
+        var _ = NativeLibraries.chooseFolder(List.of(home()));
+    }
+
+    private static Path home() {
+        return Path.of(System.getProperty("user.home"));
     }
 
     /** A node that comes back at another address keeps its name, and the JVM would remember the old one for 30 s. */
