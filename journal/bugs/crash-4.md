@@ -155,15 +155,25 @@ The indexer set its wide indexes aside, as it does when mappings have taken of t
 
 **Fix.** A waiting merge that has become too wide is withdrawn, and planned again. All 24 seeds pass, with the same limit and load.
 
+## A node that is too small
+
+**Fix.** A writer or an indexer that joins, or comes back with less heap, stops before it announces its room if the mappings do not fit, and names the heap that does. So it lowers no limit either.
+One that the cluster has counted on with that heap goes on, and health names it. Templates come on top of the limit, so refusing those could have kept every node of a working cluster from restarting.
+
+**Test.** `IndexerMemoryTest.aHeapThatIsTooSmallForTheMappingsRefusesToStartAndNamesOneThatFits` replaces the marked test, which added up a heap that no longer starts. It has the same sum for every heap that does.
+
+**Cost.** Such a node is down until it gets the heap.
+
+Columns, and a merge's marks, places and keys, are now reserved too: see [crash-2000](crash-2000.md) and [crash-2001](crash-2001.md).
+
 ## Open
 
-- **By arithmetic.** A small node that joins, or restarts, in a cluster that already maps more than its plan allows still gets all the mappings. Health says so. Refusing to start would keep stored data closed.
-  Test: `IndexerMemoryTest.mappingsThatLargerHeapsMadeFitASmallOne`. Templates' fields come on top of the limit, and other roles' heaps do not lower it.
+- **By arithmetic.** Templates' fields come on top of the limit, and other roles' heaps do not lower it.
 - **By arithmetic.** The limits' largest values add up to more than the heap. The sum at one moment is less only if each use gives way in time, which its test assumes.
   A second reader, a model, therefore judged that test weaker, and the old one is back: `IndexerMemoryTest.anIndexersLargestLimitsAddUpToLessThanItsHeap`. At 1 GiB, fields (67%), searches (17%) and buffers (12%) leave 4% for caches and changes, so it can pass only with fewer fields or smaller requests.
 - **By reading.** Analysers, connections of the binary protocol and [reads of a backend](crash-485.md) have bounds of their own outside the pool.
 - **By reading.** A relief's segment is not refused, and the upgrade from 0.2.0 indexes all its fields, whatever the heap. A merge that has waited for a second while no other ran may pass the fields' sum by what it holds itself.
-- The pool goes by estimates. It does not count segments' read buffers, a merge's copy of one column or terms' indexes. The join under heavy updates in 256 MB was not run again.
+- The pool goes by estimates. It does not count segments' read buffers or terms' indexes. The join under heavy updates in 256 MB was not run again.
 
 ## Attempts before the overdraft
 

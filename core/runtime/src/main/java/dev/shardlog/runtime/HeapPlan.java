@@ -21,6 +21,8 @@ public record HeapPlan(long heapBytes) {
     /** With less, the largest request does not fit beside the floors. */
     private static final long LEAST_HEAP_BYTES = 256 << 20;
 
+    private static final long HEAP_STEP_BYTES = 64 << 20;
+
     /** A value of the metadata, such as a field of a mapping, as it is stored and as it is decoded. */
     private static final long BYTES_IN_METADATA = 400;
 
@@ -111,6 +113,18 @@ public record HeapPlan(long heapBytes) {
             return FREE_IN_METADATA + mappingBytes() / BYTES_IN_METADATA;
         }
 
+        /** The same role's plan. */
+        Pooled withHeap(long heapBytes);
+
+        /** The {@code -Xmx} that holds so many values of the metadata, although some collectors keep a part of it. */
+        default long leastHeapFor(long values) {
+            long heapBytes = LEAST_HEAP_BYTES;
+            while (withHeap(heapBytes - heapBytes / 25).mostValues() < values) {
+                heapBytes += HEAP_STEP_BYTES;
+            }
+            return heapBytes;
+        }
+
         /** Throws a {@link Failure} unless both sums fit the heap. */
         default void requireFit() {
             requireFit(besideMostData());
@@ -137,6 +151,11 @@ public record HeapPlan(long heapBytes) {
     public record Writer(HeapPlan common) implements Pooled {
         /** The largest request and the rest of the node do not shrink with the heap. */
         private static final long FIXED_BYTES = 192 << 20;
+
+        @Override
+        public Writer withHeap(long heapBytes) {
+            return new Writer(new HeapPlan(heapBytes));
+        }
 
         public long unreleasedBytes() {
             return Math.min(96 << 20, common.heapBytes / 10);
@@ -210,6 +229,11 @@ public record HeapPlan(long heapBytes) {
         /** What narrow batches may add to {@link #fieldBytes}. */
         public static long spareBytesBeside(long mergeBytes) {
             return mergeBytes / 4;
+        }
+
+        @Override
+        public Indexer withHeap(long heapBytes) {
+            return new Indexer(new HeapPlan(heapBytes), heapBytes);
         }
 
         /** For each of: pages not yet applied, pending documents, those being indexed, and packs being downloaded. */

@@ -2,7 +2,10 @@ package dev.shardlog.indexer.resources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.MappingRooms;
 import dev.shardlog.indexer.Rig;
@@ -12,7 +15,9 @@ import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -122,17 +127,31 @@ class IndexerMemoryTest {
         assertThat(mostMapped).as("the limit keeps no field with values out").isGreaterThan(fields.freeFields());
     }
 
-    /** Mappings cannot be refused to a node that joins, or that starts again with less. Its health says so. */
+    /** Of the heaps that start beside the most mappings, even the least holds them beside full segments. */
     @Test
-    @KnownBug(id = "crash-4", failsWith = "the mappings of larger heaps beside full segments")
-    void mappingsThatLargerHeapsMadeFitASmallOne() {
-        long heap = 256 << 20;
-        FieldMemory fields =
-                new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
+    void aHeapThatIsTooSmallForTheMappingsRefusesToStartAndNamesOneThatFits() {
+        Map<String, byte[]> fields = new HashMap<>();
+        IntStream.range(0, Capacity.MAX_FIELDS).forEach(n -> fields.put("field-" + n, new byte[0]));
+        ClusterState full = rig.state.apply(new Command.Put(Map.of(), fields, List.of()));
+        HeapPlan.Pooled small = new HeapPlan.Indexer(new HeapPlan(256 << 20), 256 << 20);
+        long named = small.leastHeapFor(MappingRooms.neededIn(full));
 
-        assertThat(new HeapPlan(heap).idleBytes() + 1_500 * fields.freeFields() + 400L * Capacity.MAX_FIELDS)
-                .as("the mappings of larger heaps beside full segments")
-                .isLessThan(heap);
+        MappingRooms.requireRoom(rig.state, "indexer-1", small);
+        assertThatThrownBy(() -> MappingRooms.requireRoom(full, "indexer-1", small))
+                .hasMessageContaining("its heap is 256 MiB")
+                .hasMessageContaining("at least " + (named >> 20) + " MiB");
+        MappingRooms.requireRoom(full, "indexer-1", small.withHeap(named));
+
+        for (long heap = 256 << 20; heap <= named; heap += 8 << 20) {
+            HeapPlan.Pooled plan = small.withHeap(heap);
+            if (catchThrowable(() -> MappingRooms.requireRoom(full, "indexer-1", plan)) == null) {
+                FieldMemory memory =
+                        new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
+                assertThat(plan.common().idleBytes() + 1_500 * memory.freeFields() + 400L * Capacity.MAX_FIELDS)
+                        .as("the mappings of larger heaps beside full segments")
+                        .isLessThan(heap);
+            }
+        }
     }
 
     @Tag("slow")

@@ -4,6 +4,8 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.ValueKey;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.Wire;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +37,24 @@ public record MappingRooms(Map<String, Long> fieldsByNode) {
             rooms.keySet().retainAll(state.settings().expected().keySet());
         }
         return rooms;
+    }
+
+    /** The room that a node needs. The write that takes the last of it gets all its fields, for which every heap has slack. */
+    public static long neededIn(ClusterState state) {
+        return state.values().size() - (long) Mapping.MAX_FIELDS;
+    }
+
+    /**
+     * Throws a {@link Failure} that names the heap which a node needs, if it has less room than the cluster has counted on, and too
+     * little. Call it before {@link #announce}, so that a node which cannot run lowers no limit.
+     */
+    public static void requireRoom(ClusterState state, String node, HeapPlan.Pooled plan) {
+        long needed = Math.min(neededIn(state), ENOUGH);
+        if (needed > plan.mostValues() && plan.mostValues() < of(state).getOrDefault(node, ENOUGH)) {
+            throw Failure.invalid("its heap is " + (plan.common().heapBytes() >> 20) + " MiB, and the "
+                    + state.values().size() + " fields that the cluster maps need at least "
+                    + (plan.leastHeapFor(needed) >> 20) + " MiB; raise heap_percent or -Xmx");
+        }
     }
 
     /** A command that gives a node's room, unless the state has that already, or lacks the node. */
