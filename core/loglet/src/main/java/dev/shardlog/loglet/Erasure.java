@@ -15,6 +15,11 @@ public final class Erasure {
 
     private Erasure() {}
 
+    /** The problem that any holder of deleted data reports in health, for as long as it has failed to let go in its time. */
+    public static String overdueIn(String holder) {
+        return "deleted data is overdue for erasure in " + holder;
+    }
+
     public static Duration period(Duration retention) {
         return period(retention, 0);
     }

@@ -20,6 +20,7 @@ import dev.shardlog.indexer.snapshot.Lineage;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.upkeep.SnapshotScrubber;
 import dev.shardlog.indexer.upkeep.Snapshots;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -267,6 +268,9 @@ final class HostedPartition {
         if (replica != null) {
             replica.rejections().hold().problem().ifPresent(problems::add);
             replica.proposals().problem().ifPresent(problems::add);
+        }
+        if (replica != null && replica.store().jobs().isErasureOverdue(around.erasureClock(replica.store()))) {
+            problems.add(Erasure.overdueIn("a segment of partition " + partition.id()));
         }
         if (diskTrouble != null) {
             problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);

@@ -89,10 +89,12 @@ public final class SegmentJobs {
     private final long bufferBytes;
     private long unfrozenBytes;
     private long triedAsideNs;
+    private long triedErasingNs;
     private long compactedNs;
     private int building;
     private boolean refreshing;
     private boolean bringingBack;
+    private boolean erased;
     private boolean inverts;
     private boolean tidies;
     private boolean relieves;
@@ -122,6 +124,7 @@ public final class SegmentJobs {
         this.fields = around.fields().shareOf(store);
         this.memory = memory;
         this.triedAsideNs = around.loop().nowNs() - ASIDE_RETRY.toNanos();
+        this.triedErasingNs = triedAsideNs;
         this.compactedNs = triedAsideNs;
         this.bufferBytes = bufferBytes;
         this.notes = new NoteEraser(around.loop(), around.metadata(), replica, applier);
@@ -233,6 +236,31 @@ public final class SegmentJobs {
         return new Refresh(Stream.ofNullable(job).toList(), job != null || (going && store.installing() > 0));
     }
 
+    /** Empties a segment that has deleted data and is too wide to merge. That needs the room of a refresh, so it takes the turn of one. */
+    private void eraseWide() {
+        if (closed
+                || refreshing
+                || !store.jobs().hasWideErasure()
+                || !around.loop().hasElapsed(triedErasingNs, ASIDE_RETRY)) {
+            return;
+        }
+        refreshing = true;
+        Width room = around.fields().room(true);
+        boolean patient = !relieves;
+        replica.onApplyWorker(
+                () -> applier.whole(() -> Stream.ofNullable(store.jobs().nextWideErasure(room, patient))
+                        .toList()),
+                jobs -> {
+                    erased = true;
+                    if (jobs.isEmpty()) {
+                        triedErasingNs = around.loop().nowNs();
+                        endRefresh();
+                    } else {
+                        start(new Refresh(jobs, false));
+                    }
+                });
+    }
+
     private void start(Refresh refresh) {
         if (closed) {
             return;
@@ -263,12 +291,19 @@ public final class SegmentJobs {
     private void endRefresh() {
         refreshing = false;
         bringBack();
+        // While there is work for both, they take turns.
+        if (!erased) {
+            eraseWide();
+        }
+        erased = false;
         refresh();
+        eraseWide();
     }
 
     /** Starts what is due. Call after a segment has been installed, and now and then. */
     void planMerges() {
         bringBack();
+        eraseWide();
         if (closed || planning || idleMergeWorkers.isEmpty()) {
             return;
         }
@@ -354,6 +389,7 @@ public final class SegmentJobs {
     /** On the apply worker. A copy always does what its memory or its disk cannot wait for. */
     private List<Due> dueMerges(int most, int merges, Compacting compacting, long largest, boolean early)
             throws IOException {
+        store.jobs().reviewErasure();
         List<Due> jobs = new ArrayList<>();
         SegmentJob remnant = compacting == Compacting.NONE ? null : store.jobs().nextRemnant();
         if (remnant != null) {

@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.upkeep;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ElapsedTime;
@@ -9,6 +10,7 @@ import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.indexer.MemoryFolders;
 import dev.shardlog.indexer.Model;
 import dev.shardlog.indexer.Rig;
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.log.IdleTime;
 import dev.shardlog.protocol.Limits;
@@ -35,6 +37,8 @@ class ErasureTest {
 
     private static final String TAG = "ymb5f8hg2p";
     private static final String KEPT = "jv4c6xq1zw";
+
+    private static final String OAK = "{\"match\":{\"f0\":\"oak\"}}";
 
     private final Rig rig = new Rig(1, 1, 2);
 
@@ -111,6 +115,69 @@ class ErasureTest {
         List.copyOf(rig.disks.keySet()).forEach(name -> rig.restart(name, new MemoryFolders()));
         rig.awaitReady();
         assertThat(rig.count("shop", "{\"match\":{\"title\":\"lamp\"}}")).isEqualTo(200);
+    }
+
+    /** A merge has room for 600 fields. The secret shares a segment with a document of so many strings, each of which is two. */
+    private void deleteBesideAWideDocument(int strings, Write... others) throws IOException {
+        rig.tuning = new IndexerTuning(
+                Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, 6_000_000, 1 << 30, Long.MAX_VALUE);
+        rig.startAll().create("shop", Model.PROPERTIES);
+        // Once the fields are mapped, the two documents are applied together.
+        rig.appendAll(List.of(wide("wide", strings, "elm")));
+        rig.refresh("wide");
+        rig.appendAll(List.of(product("doomed", TEXT, TAG), wide("wide", strings)));
+        rig.refresh("wide");
+        for (Write other : others) {
+            rig.appendAll(List.of(other));
+            rig.world.runFor(Duration.ofSeconds(10));
+        }
+        rig.appendAll(List.of(Write.delete("shop", "doomed")));
+        assertThat(holders(TAG)).contains("indexer-1", "indexer-2");
+    }
+
+    private static Write wide(String index, int strings) {
+        return wide(index, strings, "oak");
+    }
+
+    private static Write wide(String index, int strings, String word) {
+        return Write.upsert(
+                index,
+                "a",
+                IntStream.range(0, strings)
+                        .mapToObj(n -> "\"f" + n + "\":\"" + word + "\"")
+                        .collect(joining(",", "{", "}")));
+    }
+
+    private List<String> problems() {
+        return rig.conditions.values().stream()
+                .flatMap(condition -> condition.problems().stream())
+                .toList();
+    }
+
+    @Test
+    void itLeavesASegmentThatIsTooWideToMerge() throws IOException {
+        deleteBesideAWideDocument(350);
+        idle(3);
+
+        assertThat(holders(TAG)).isEmpty();
+        assertThat(rig.count("wide", OAK)).isOne();
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void itLeavesAWideSegmentWhoseFieldsDoNotFitTwice() throws IOException {
+        deleteBesideAWideDocument(350, wide("b", 250), wide("c", 250), wide("d", 200), wide("e", 100));
+        idle(3);
+        assertThat(holders(TAG)).as("while the wide index stays searchable").isNotEmpty();
+        assertThat(rig.count("wide", OAK)).isOne();
+
+        idle(3);
+        assertThat(holders(TAG)).isEmpty();
+        assertThat(rig.document("wide", "a")).isNotNull();
+        rig.await(rig.indexes.delete("b", false));
+        idle(1);
+        assertThat(rig.count("wide", OAK)).isOne();
+        assertThat(problems()).isEmpty();
     }
 
     @Test

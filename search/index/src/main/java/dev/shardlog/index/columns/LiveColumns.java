@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #acquire}. After an exception it can only be closed.
  */
 public final class LiveColumns implements AutoCloseable {
-    private static final LongSupplier UNLIMITED = () -> Long.MAX_VALUE;
-
     /** Whether a change can be made in its column. */
     public enum Room {
         /** The document has these values already. */
@@ -171,7 +169,8 @@ public final class LiveColumns implements AutoCloseable {
      * budget, call {@link #reserveNumbers} first.
      */
     public void setNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
-        if (segment.isLoaded(field) || reserveNumbers(segment, doc, field, values, UNLIMITED) == Room.RESERVED) {
+        if (segment.isLoaded(field)
+                || reserveNumbers(segment, doc, field, values, () -> Long.MAX_VALUE) == Room.RESERVED) {
             set(requireNonNull(segment.writers.get(field)), doc, sorted(values));
         }
     }
@@ -236,7 +235,8 @@ public final class LiveColumns implements AutoCloseable {
     /** Like {@link #setNumbers}. */
     public void setKeywords(SegmentColumns segment, int doc, String field, boolean indexed, List<String> terms)
             throws IOException {
-        if (segment.isLoaded(field) || reserveKeywords(segment, doc, field, terms, UNLIMITED) == Room.RESERVED) {
+        if (segment.isLoaded(field)
+                || reserveKeywords(segment, doc, field, terms, () -> Long.MAX_VALUE) == Room.RESERVED) {
             ColumnWriter writer = requireNonNull(segment.writers.get(field));
             set(writer, doc, writer.numbersOf(terms, indexed));
         }

@@ -33,8 +33,6 @@ public final class SearchedSegment {
     /** A search remembers what it has learnt of so many fields. */
     private static final int MOST_FIELDS = 8;
 
-    private static final LongConsumer UNCOUNTED = bytes -> {};
-
     private record ColumnKey(String field, BuiltValues.Form form) {}
 
     private record DemandKey(Object key) {}
@@ -76,7 +74,7 @@ public final class SearchedSegment {
 
     /** One for which no memory is counted. */
     public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) {
-        this(leaf, place, cache, UNCOUNTED);
+        this(leaf, place, cache, uncounted -> {});
     }
 
     /**
@@ -201,7 +199,8 @@ public final class SearchedSegment {
     }
 
     SearchedSegment atNewest(Map<String, Column> columns) {
-        return new SearchedSegment(leaf.atNewest(columns), place, cache, UNCOUNTED, path.isEmpty() ? null : root, path);
+        return new SearchedSegment(
+                leaf.atNewest(columns), place, cache, uncounted -> {}, path.isEmpty() ? null : root, path);
     }
 
     boolean has(Object key, Object value) {

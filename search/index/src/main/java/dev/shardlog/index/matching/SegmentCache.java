@@ -321,7 +321,8 @@ public final class SegmentCache {
 
         Row row = rows.computeIfAbsent(key, Row::new);
         // Those who miss it together share one load, which the first has reserved for.
-        if (row.get(slot) instanceof Loading loading && loading.join() instanceof Object loaded) {
+        Object loaded = row.get(slot) instanceof Loading loading ? loading.join() : null;
+        if (loaded != null) {
             return (T) loaded;
         }
         if (!row.reserve(mostTaken)) {

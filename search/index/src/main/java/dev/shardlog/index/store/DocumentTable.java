@@ -375,7 +375,7 @@ final class DocumentTable implements Documents {
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
         } else {
             Place old = waiting != null && waiting.unseen ? null : shown.find(key);
-            if (old == null || (here.isSetAside() && !old.isSetAside())) {
+            if (old == null || (here.isSetAside() && !old.isSetAside() && !old.segment().condemned)) {
                 return;
             }
             row = old.row();

@@ -126,6 +126,33 @@ public final class DueJobs {
         return merge(planner.dueErasure(patient), Purpose.ERASE);
     }
 
+    /**
+     * Indexes again some documents of a segment that {@link #nextErasure} cannot take, since it is too wide to merge. Null if none is
+     * due.
+     *
+     * @param patient as there
+     */
+    public @Nullable SegmentJob nextWideErasure(Width room, boolean patient) throws IOException {
+        return planner.isCrowded()
+                ? null
+                : planner.sweep(room, patient, reliefBytes(), batchBytes(), store.byShard(store.searchable()));
+    }
+
+    /** Brings the next two up to date. */
+    public void reviewErasure() {
+        planner.reviewErasure();
+    }
+
+    /** Whether {@link #nextWideErasure} is worth asking. Any thread may call. */
+    public boolean hasWideErasure() {
+        return planner.hasWideErasure();
+    }
+
+    /** Whether a segment still holds what should have left the disk by now. Any thread may call. */
+    public boolean isErasureOverdue(ErasureClock clock) {
+        return planner.isErasureOverdue(clock);
+    }
+
     /** Removes the notes of a shard's outcomes below a position. No write's verdict depends on them. */
     public void forgetOutcomes(int shard, long below) throws IOException {
         table.remove(shard, Notes.INDEX, row -> OutcomeNotes.isBelow(row.id(), below));
@@ -201,11 +228,11 @@ public final class DueJobs {
     }
 
     private @Nullable SegmentJob relief(Predicate<TableSegment> among) throws IOException {
-        return planner.relieve(
-                among,
-                Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES),
-                batchBytes() / MOST_RELIEFS,
-                store.byShard(store.searchable()));
+        return planner.relieve(among, reliefBytes(), batchBytes() / MOST_RELIEFS, store.byShard(store.searchable()));
+    }
+
+    private long reliefBytes() {
+        return Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES);
     }
 
     /** It installs no other segment, which could take a document whose changed row is yet to be restored. */

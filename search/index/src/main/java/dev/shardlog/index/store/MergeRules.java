@@ -110,29 +110,6 @@ final class MergeRules {
         return asManyAsFit(byDead, Math.min(mostBytes, roomAmong(all)));
     }
 
-    /**
-     * The segment that has for longest held what may be deleted, once that is for a period; or none.
-     *
-     * @param patient whether to give another copy a quarter of the period to bring the result
-     */
-    List<TableSegment> chooseToErase(List<TableSegment> all, ErasureClock clock, boolean patient) {
-        List<TableSegment> due = new ArrayList<>();
-        for (TableSegment segment : mergeable(all).toList()) {
-            if (segment.mayHoldDeleted() && clock.hasPassedSince(sinceMillisOf(segment))) {
-                segment.dueMillis = segment.dueMillis == null ? Long.valueOf(clock.nowMillis()) : segment.dueMillis;
-                if (!patient || clock.dividedBy(4).hasPassedSince(segment.dueMillis)) {
-                    due.add(segment);
-                }
-            }
-        }
-        return due.stream().min(Comparator.comparingLong(MergeRules::sinceMillisOf)).stream()
-                .toList();
-    }
-
-    private static long sinceMillisOf(TableSegment segment) {
-        return segment.stored.sources().vintage().sinceMillis();
-    }
-
     boolean isBloated(List<TableSegment> all) {
         return installedBytesOf(all) > BLOATED_FROM * bytesOf(all) + slackBytes;
     }
@@ -156,7 +133,11 @@ final class MergeRules {
     }
 
     private Stream<TableSegment> mergeable(List<TableSegment> all) {
-        return all.stream().filter(segment -> segment.isFree() && segment.stored.fields() <= mostFields);
+        return all.stream().filter(segment -> segment.isFree() && !isTooWide(segment));
+    }
+
+    boolean isTooWide(TableSegment segment) {
+        return segment.stored.fields() > mostFields;
     }
 
     /**

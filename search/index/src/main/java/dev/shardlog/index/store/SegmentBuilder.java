@@ -63,6 +63,18 @@ final class SegmentBuilder {
     StoredSegment invert(
             String id, List<Input> inputs, Set<String> aside, Map<Integer, Long> positions, long mostHeapBytes)
             throws IOException {
+        return invert(id, inputs, aside, positions, mostHeapBytes, false);
+    }
+
+    /** @param erases whether to compress by a dictionary of these documents alone, so that the result is not due again */
+    StoredSegment invert(
+            String id,
+            List<Input> inputs,
+            Set<String> aside,
+            Map<Integer, Long> positions,
+            long mostHeapBytes,
+            boolean erases)
+            throws IOException {
         try (Inverter inverter = new Inverter()) {
             int count = 0;
             while (count < inputs.size() && inverter.heapBytes() <= mostHeapBytes) {
@@ -74,20 +86,21 @@ final class SegmentBuilder {
                     inverter.add(input.row(), input.text(), input.mapping());
                 }
             }
-            return writeInverted(id, inputs.subList(0, count), inverter, positions);
+            return writeInverted(id, inputs.subList(0, count), inverter, positions, erases);
         }
     }
 
-    private StoredSegment writeInverted(String id, List<Input> inputs, Inverter inverter, Map<Integer, Long> positions)
+    private StoredSegment writeInverted(
+            String id, List<Input> inputs, Inverter inverter, Map<Integer, Long> positions, boolean erases)
             throws IOException {
         long bytes = inputs.stream()
                 .mapToLong(input -> (long) input.row().bytes().length + input.text().length)
                 .sum();
-        Choice dictionary = choose(
-                inputs.size(),
-                bytes,
-                index -> SourceWriter.sampleOf(
-                        inputs.get(index).row(), inputs.get(index).text()));
+        Dictionaries.Texts texts = index ->
+                SourceWriter.sampleOf(inputs.get(index).row(), inputs.get(index).text());
+        Choice dictionary = erases
+                ? Dictionaries.ownOf(inputs.size(), bytes, texts, clock.nowMillis())
+                : choose(inputs.size(), bytes, texts);
         return write(id, inputs.size(), dictionary, positions, (index, sources, folder) -> {
             index.addIndexes(SlowCodecReaderWrapper.wrap(inverter.finish()));
             for (Map.Entry<Integer, Inverter> space : inverter.spaces().entrySet()) {

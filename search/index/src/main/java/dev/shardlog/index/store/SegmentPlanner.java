@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BitSetIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the jobs that build segments, and remembers each until its result is installed. It is for the table's thread. */
@@ -46,12 +47,14 @@ final class SegmentPlanner {
     private final PendingDocuments pending;
     private final long mostFields;
     private final MergeRules rules;
+    private final ErasureRules erasure;
 
     /** By the id of the segment to be. */
     private final Map<String, Merge> merges = new HashMap<>();
 
     private final Set<String> reliefs = new HashSet<>();
     private @Nullable String bringingBack;
+    private @Nullable String sweeping;
 
     SegmentPlanner(
             SharedFiles files,
@@ -68,6 +71,7 @@ final class SegmentPlanner {
         this.pending = pending;
         this.mostFields = mostFields;
         this.rules = rules;
+        this.erasure = new ErasureRules(rules, mostFields);
     }
 
     /** The oldest pending documents that no job has, until they pass so many bytes, or indexing them takes so much heap. */
@@ -130,11 +134,68 @@ final class SegmentPlanner {
         return isRunning(Purpose.RECLAIM) ? List.of() : rules.chooseToReclaim(shown.segments(), mostBytes);
     }
 
-    /** One such merge runs at a time, and none while the disk is needed. */
+    /** One such merge runs at a time. */
     List<TableSegment> dueErasure(boolean patient) {
-        return isRunning(Purpose.ERASE) || rules.isBloated(shown.segments())
+        reviewErasure();
+        return isRunning(Purpose.ERASE)
                 ? List.of()
-                : rules.chooseToErase(shown.segments(), builder.clock, patient);
+                : erasure.chooseToMerge(shown.segments(), builder.clock, patient).stream()
+                        .toList();
+    }
+
+    void reviewErasure() {
+        erasure.review(shown.segments(), builder.clock);
+    }
+
+    /** Any thread may call. */
+    boolean hasWideErasure() {
+        return erasure.hasWide();
+    }
+
+    /** Any thread may call. */
+    boolean isErasureOverdue(ErasureClock clock) {
+        return erasure.isOverdue(clock);
+    }
+
+    /**
+     * Indexes the next live documents of a segment that is due for erasure and too wide to merge. It goes with the last of them. Null
+     * if none is due, none fits, or such a job runs.
+     */
+    @Nullable
+    SegmentJob sweep(Width room, boolean patient, long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable)
+            throws IOException {
+        reviewErasure();
+        TableSegment from = erasure.chooseToIndexAgain(shown.segments(), builder.clock, patient)
+                .orElse(null);
+        if (sweeping != null || from == null) {
+            return null;
+        }
+        from.condemned = ErasureRules.isUrgent(from, builder.clock);
+
+        BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
+        List<Again> chosen = new ArrayList<>();
+        DocIdSetIterator docs = new BitSetIterator(from.live, 0);
+        int doc = docs.advance(from.swept);
+        for (long bytes = 0; doc != NO_MORE_DOCS && bytes < mostBytes && !cost.isFull(); doc = docs.nextDoc()) {
+            Row row = from.rowOf(doc);
+            Mapping mapping = from.stored.isSetAside(doc) ? null : table.mappingOf(row.scope());
+            boolean fits = mapping == null || cost.widthWith(mapping, row).fits(room);
+            if (!fits && !from.condemned) {
+                break;
+            }
+            boolean aside = !fits || from.stored.isSetAside(doc);
+            chosen.add(new Again(doc, row, aside ? null : mappingOf(row, null, cost), aside));
+            bytes += row.bytes().length + row.textBytes();
+        }
+
+        boolean ends = doc == NO_MORE_DOCS || chosen.isEmpty();
+        from.swept = ends ? 0 : doc;
+        from.sweptMillis = ends ? Long.valueOf(builder.clock.nowMillis()) : null;
+        if (chosen.isEmpty()) {
+            return null;
+        }
+        sweeping = files.newId();
+        return indexAgain(sweeping, from, chosen, cost, searchable, true);
     }
 
     void setClock(ErasureClock clock) {
@@ -240,7 +301,7 @@ final class SegmentPlanner {
         fullest.relieved = chosen.getLast().doc() + 1;
         String id = files.newId();
         reliefs.add(id);
-        return indexAgain(id, fullest, chosen, cost, searchable);
+        return indexAgain(id, fullest, chosen, cost, searchable, false);
     }
 
     /** Indexes some of one segment's documents that are set aside, the narrowest indexes first. Null if none fits, or such a job runs. */
@@ -273,7 +334,7 @@ final class SegmentPlanner {
             return null;
         }
         bringingBack = files.newId();
-        return indexAgain(bringingBack, from, chosen, cost, searchable);
+        return indexAgain(bringingBack, from, chosen, cost, searchable, false);
     }
 
     private void chooseSetAside(TableSegment segment, String scope, Width room, BatchCost cost, List<Again> chosen)
@@ -293,10 +354,15 @@ final class SegmentPlanner {
 
     /** The job may leave out the last documents. Those stay as they are, and are chosen again. */
     private SegmentJob indexAgain(
-            String id, TableSegment from, List<Again> chosen, BatchCost cost, Map<Integer, Long> searchable) {
+            String id,
+            TableSegment from,
+            List<Again> chosen,
+            BatchCost cost,
+            Map<Integer, Long> searchable,
+            boolean erases) {
         StoredSegment stored = from.stored.retain();
-        return cost.job(
-                aside -> builder.invert(id, withTexts(chosen, stored), aside, searchable, cost.mostHeapBytes()));
+        return cost.job(aside ->
+                builder.invert(id, withTexts(chosen, stored), aside, searchable, cost.mostHeapBytes(), erases));
     }
 
     private static List<SegmentBuilder.Input> withTexts(List<Again> chosen, StoredSegment stored) throws IOException {
@@ -316,6 +382,7 @@ final class SegmentPlanner {
     void noteInstalled(String id) {
         reliefs.remove(id);
         bringingBack = id.equals(bringingBack) ? null : bringingBack;
+        sweeping = id.equals(sweeping) ? null : sweeping;
         Merge merge = merges.remove(id);
         if (merge != null) {
             for (TableSegment input : merge.inputs()) {

@@ -42,6 +42,16 @@ final class TableSegment {
     @Nullable
     Long dueMillis;
 
+    /** While its documents are indexed again for its erasure, where the next batch begins. */
+    int swept;
+
+    /** The elapsed time at which the last try at that ended. */
+    @Nullable
+    Long sweptMillis;
+
+    /** Whether its documents move even to where they are set aside, since its erasure can wait no longer. */
+    boolean condemned;
+
     /** Where the next search for changed rows to index again begins. */
     int relieved;
 

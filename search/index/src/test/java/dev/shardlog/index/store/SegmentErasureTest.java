@@ -132,6 +132,44 @@ class SegmentErasureTest {
     }
 
     @Test
+    void aBloatedDiskThatNoMergeCanFreeOnlyDelaysErasure() throws Exception {
+        store = IndexStore.open(
+                new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20)),
+                new StoreOptions("test", List.of(0), scope -> MAPPING, 1, 1 << 18, 8 << 20, 64 << 20, 1 << 20));
+        store.jobs().setClock(new ErasureClock(0, PERIOD));
+        addSegment("secret-", SECRET);
+        for (int n = 1; n < BATCH; n++) {
+            store.documents().put(0, MAPPING, "secret-" + n, null);
+        }
+        run(null);
+
+        assertThat(eraseAt(PERIOD)).as("while the disk comes first").isZero();
+        assertThat(eraseAt(PERIOD + PERIOD / 4)).isOne();
+    }
+
+    @Test
+    void aSegmentThatStaysPastItsTimeIsOverdueUntilItGoes() throws Exception {
+        addSegment("lamp-", "A solid oak lamp with a linen shade and a brass foot");
+        store.documents().put(0, MAPPING, "lamp-1", null);
+        store.jobs().limitMerges(0);
+        ErasureClock late = new ErasureClock(6 * PERIOD, PERIOD);
+
+        assertThat(eraseAt(PERIOD)).isZero();
+        assertThat(store.jobs().isErasureOverdue(new ErasureClock(5 * PERIOD, PERIOD)))
+                .isFalse();
+        assertThat(store.jobs().isErasureOverdue(late)).isTrue();
+
+        store.jobs().setClock(late);
+        assertThat(run(store.jobs().nextWideErasure(new Width(100, 0), false))).isTrue();
+        store.jobs().setClock(new ErasureClock(100 * PERIOD, PERIOD));
+        assertThat(store.jobs().nextWideErasure(new Width(100, 0), false))
+                .as("its result borrows no dictionary")
+                .isNull();
+        assertThat(store.jobs().isErasureOverdue(new ErasureClock(200 * PERIOD, PERIOD)))
+                .isFalse();
+    }
+
+    @Test
     void oldOutcomesAreForgottenAndOtherNotesStay() throws Exception {
         Notes notes = new Notes(store.documents(), 0, 0);
         Outcome quoting = new Outcome(Outcome.Kind.UPDATED, 1, 1, SECRET.getBytes(UTF_8));
