@@ -28,7 +28,7 @@ The timestamps have since given way to a second time, which no step of the date 
 | Propose the earlier write's fields for it | A patch may find no document, and a rejected write must choose nothing |
 | **Read the unapplied writes of all shards, and yield only to one that disagrees** | Chosen |
 
-`ClaimScan` asks for all tails once the write is in hand, and reads from what some replica has applied. `FieldClaims` keeps the earliest claim to each path and type. A write yields to an earlier claim of another type,
+Since 0.8.0 [each partition reports on its own writes](claim-reports.md), and the rest of this page describes the first form. `ClaimScan` asks for all tails once the write is in hand, and reads from what some replica has applied. `FieldClaims` keeps the earliest claim to each path and type. A write yields to an earlier claim of another type,
 to earlier claims that need the last of the index's or the cluster's fields, and to an earlier patch whose fields only its document can show. Declarations find earlier writes' fields with the same `PossibleFields`.
 They keep their own wait, since they have no place in the log.
 

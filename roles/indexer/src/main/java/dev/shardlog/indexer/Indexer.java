@@ -12,6 +12,8 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.indexer.claims.ClaimMessages;
+import dev.shardlog.indexer.claims.ClaimReports;
 import dev.shardlog.indexer.log.AppliedPositions;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.replay.ChangeReplays;
@@ -108,6 +110,7 @@ public final class Indexer {
         FieldMemory fields = new FieldMemory(tuning.fieldBytes());
         this.filterWorkers = new Offload(loop, "source-filters", 1);
         RecentSources sources = new RecentSources(loop, tuning.bufferBytes());
+        Mappings mappings = new Mappings();
         this.around = new IndexerContext(
                 presence.name(),
                 loop,
@@ -120,7 +123,16 @@ public final class Indexer {
                 fields,
                 sources,
                 tuning,
-                new Mappings(),
+                mappings,
+                new ClaimReports(
+                        presence.name(),
+                        loop,
+                        network,
+                        metadata,
+                        log,
+                        mappings,
+                        this::applied,
+                        tuning.bufferBytes() / 4),
                 new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes(), rejected),
                 loop.worker("chores"),
                 loop.worker("wide-merges"),
@@ -191,6 +203,7 @@ public final class Indexer {
                 AppliedPositions.Ask.class,
                 asked -> CompletableFuture.completedFuture(new AppliedPositions.Told(
                         asked.shards().stream().mapToLong(hosted::applied).toArray())));
+        served.serve(ClaimMessages.Ask.class, around.claims()::answer);
         served.serve(CommitReplicas.class, asked -> hosted.commit());
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);
@@ -262,6 +275,10 @@ public final class Indexer {
         return searched;
     }
 
+    private long applied(int shard) {
+        return hosted.applied(shard);
+    }
+
     private void tick() {
         ClusterState state = around.metadata().state();
         if (!state.isCreated()) {
@@ -270,6 +287,7 @@ public final class Indexer {
         around.exchange().setWarm(warm);
         around.fields().noteMetadata(state.values().size());
         around.memory().balance();
+        around.claims().tick();
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
         Map<String, Long> figures = new TreeMap<>(around.exchange().figures());

@@ -7,6 +7,6 @@
  *
  * <p>What a write does is decided by {@code Effects}, and depends neither on time nor on when a refresh happens. The
  * package {@code upkeep} uploads the forms of {@code snapshot}, and {@code segments} shares work among the copies of a
- * zone.
+ * zone. {@code claims} keeps new fields in the order of their writes across partitions.
  */
 package dev.shardlog.indexer;

@@ -1,26 +1,26 @@
 package dev.shardlog.indexer.replica;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Subscription;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.FieldClaims;
 import dev.shardlog.documents.writes.Precedence;
-import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.claims.ClaimMessages;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.segments.LocalCopy;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,39 +28,35 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Reads the {@link FieldClaims} of all shards' unapplied writes, before a replica proposes a field. A write that was acknowledged
- * before another was sent lies below any tail that is asked for once that other is in hand, and is earlier in order. So the scan goes
- * from what some replica has applied to that tail or time, and keeps what it has read for the next one.
+ * Gathers every partition's report of its {@link FieldClaims}, before a replica proposes a field. A write that was acknowledged before
+ * another was sent lies below any tail that is asked for once that other is in hand, and is earlier in order. So the reports go up to
+ * that tail or time. One that has grown old only makes a write yield for longer, so it is kept until that happens.
  *
  * <p>It serves either a round that proposes, on the apply worker, or a scan, never both at once.
  */
 final class ClaimScan implements Precedence {
-    private static final int PAGE_BYTES = 256 << 10;
     private static final long LEAST_BYTES = 1 << 20;
-
-    /** How far a shard has been read, and a time that no later record of it precedes. */
-    private record Cursor(long next, long orderMicros) {
-        static final Cursor START = new Cursor(0, Long.MIN_VALUE);
-    }
+    private static final long LEAST_REPORT_BYTES = 32 << 10;
+    private static final long MOST_REPORT_BYTES = 1 << 20;
 
     private final IndexerContext around;
     private final LocalCopy replica;
     private final Worker worker;
+    private final long mostBytes;
     private final FieldClaims claims;
-    private final MemoryQueue pages;
-    private final Map<Integer, Cursor> cursors = new HashMap<>();
 
-    /** By shard, what some replica has applied. */
-    private final Map<Integer, Long> applied = new HashMap<>();
+    /** By the shards of each partition. */
+    private final Map<List<Integer>, FieldClaims.Report> reports = new LinkedHashMap<>();
 
-    /** The scopes that want fields, and those whose claims are read. */
+    /** The scopes that want fields. */
     private final Set<String> wanted = new TreeSet<>();
 
-    private Set<String> watched = Set.of();
+    /** By scope, the mappings whose claims are gathered. */
+    private Map<String, Mapping> watched = Map.of();
+
     private boolean watchesAll;
 
     /** By shard, the end of the writes that have asked, and of those that were in hand before the tails were asked for. */
@@ -70,9 +66,13 @@ final class ClaimScan implements Precedence {
     private Map<Integer, Long> tails = Map.of();
     private long latestOrderMicros = Long.MIN_VALUE;
 
-    /** Whether the last scan has read all that it had to. */
+    /** The shards of the writes that have been yielded to since the last news. */
+    private final Set<Integer> obstacles = new TreeSet<>();
+
+    /** Whether the last scan has heard from every partition, and whether it has brought news. */
     private boolean complete;
 
+    private boolean stirring;
     private boolean reading;
     private long readAwakeNs;
     private boolean refused;
@@ -82,14 +82,14 @@ final class ClaimScan implements Precedence {
         this.around = around;
         this.replica = replica;
         this.worker = worker;
-        this.claims = new FieldClaims(Math.max(LEAST_BYTES, bufferBytes / 4));
-        this.pages = new MemoryQueue(around.loop(), Math.max(LEAST_BYTES, bufferBytes / 4));
+        this.mostBytes = Math.max(LEAST_BYTES, bufferBytes / 4);
+        this.claims = new FieldClaims(mostBytes);
     }
 
     @Override
     public boolean allows(Waiting write, Mapping mapping, Map<String, Field> missing, Capacity taken) {
         if (!complete
-                || !watched.contains(mapping.index())
+                || !watched.containsKey(mapping.index())
                 || (taken.isScarce()
                         && !watchesAll
                         && isScarce(around.metadata().state()))
@@ -104,6 +104,7 @@ final class ClaimScan implements Precedence {
                 claims.obstacle(FieldClaims.Place.of(write.shard(), write.record()), mapping, missing, taken);
         if (obstacle != null) {
             refused = true;
+            obstacles.add(obstacle.shard());
             reason = "no replica has applied an earlier write at position " + obstacle.position() + " of shard "
                     + obstacle.shard();
         }
@@ -122,31 +123,29 @@ final class ClaimScan implements Precedence {
         return reason;
     }
 
-    /** Whether it is reading the log, and has got a page within this time. */
+    /** Whether the log is being read for it, and a page has come within this time. */
     boolean isReading(Duration within) {
         return reading && !around.loop().hasBeenAwake(readAwakeNs, within);
     }
 
     /** Brings the claims up to date. True if a write that had to wait may now get another answer. */
     CompletableFuture<Boolean> scan() {
-        ClusterState before = around.metadata().state();
         boolean asksTails = !covered.equals(inHand);
         boolean wasComplete = complete;
         complete = false;
-        List<Integer> others = before.shardNumbers().stream()
-                .filter(shard -> !replica.partition().has(shard))
-                .toList();
-        return (asksTails ? askTails(before.shardNumbers()) : Done.now())
-                .thenCombine(around.log().applied(others), (known, heard) -> heard)
-                .thenCompose(heard -> {
-                    ClusterState state = around.metadata().state();
-                    noteApplied(state, heard);
-                    return replica.run(worker, () -> prepare(state));
+        return (asksTails ? askTails(around.metadata().state().shardNumbers()) : Done.now())
+                .thenCompose(known -> replica.run(
+                        worker, () -> mappingsToWatch(around.metadata().state())))
+                .thenCompose(mappings -> {
+                    boolean remapped = watch(mappings);
+                    return gather(stirring || remapped).thenApply(changed -> changed || remapped || !wasComplete);
                 })
-                .thenCompose(prepared -> readAll(prepared.mappings()).thenApply(read -> {
+                .thenCompose(news -> news ? replica.run(worker, this::merge) : completedFuture(false))
+                .thenApply(news -> {
                     complete = true;
-                    return prepared.changed() || asksTails || !wasComplete;
-                }))
+                    stirring = news;
+                    return news;
+                })
                 .whenComplete((changed, error) -> {
                     if (error != null) {
                         reason = "earlier writes cannot be read: "
@@ -163,26 +162,16 @@ final class ClaimScan implements Precedence {
                 }
             }
             tails = found;
+            reports.clear();
             covered = Map.copyOf(inHand);
             return Done.DONE;
         });
     }
 
-    private void noteApplied(ClusterState state, Map<Integer, Long> heard) {
-        heard.forEach((shard, position) -> applied.merge(shard, position, Math::max));
-        List<Integer> own = replica.partition().shards();
-        IntStream.range(0, own.size())
-                .forEach(slot -> applied.merge(own.get(slot), replica.applied()[slot], Math::max));
-        state.shardNumbers().forEach(shard -> applied.merge(shard, Subscription.indexed(state, shard), Math::max));
-    }
-
-    /** @param mappings the watched ones, by name */
-    private record Prepared(Map<String, List<Mapping>> mappings, boolean changed) {}
-
-    private Prepared prepare(ClusterState state) {
+    private Map<String, Mapping> mappingsToWatch(ClusterState state) {
         // The last of the cluster's fields may be needed by a write to any index.
         watchesAll = isScarce(state);
-        List<Mapping> mappings = Stream.concat(
+        return Stream.concat(
                         wanted.stream(),
                         watchesAll
                                 ? state.values(Mappings.INDEXES).keySet().stream()
@@ -191,74 +180,70 @@ final class ClaimScan implements Precedence {
                 .distinct()
                 .map(scope -> around.mappings().find(state, scope))
                 .filter(Objects::nonNull)
-                .toList();
-        Set<String> scopes = mappings.stream().map(Mapping::index).collect(Collectors.toSet());
-        FieldClaims.Change change =
-                scopes.equals(watched) ? claims.forgetSettled(mappings, this::appliedOf) : FieldClaims.Change.ALL;
-        if (change == FieldClaims.Change.ALL) {
-            claims.clear();
-            cursors.clear();
-        }
-        watched = scopes;
-        return new Prepared(
-                mappings.stream().collect(Collectors.groupingBy(Mapping::name)), change != FieldClaims.Change.NONE);
+                .collect(Collectors.toMap(Mapping::index, mapping -> mapping));
     }
 
     private static boolean isScarce(ClusterState state) {
         return Capacity.of(state).isScarce();
     }
 
-    private long appliedOf(int shard) {
-        return applied.getOrDefault(shard, 0L);
+    /** True if these are other scopes than before, or other versions. */
+    private boolean watch(Map<String, Mapping> mappings) {
+        Map<String, Mapping> before = watched;
+        watched = mappings;
+        if (!mappings.keySet().equals(before.keySet())) {
+            reports.clear();
+            return true;
+        }
+        return mappings.values().stream()
+                .anyMatch(mapping -> requireNonNull(before.get(mapping.index())).version() != mapping.version());
     }
 
-    /** It fails only once every read has ended, so that two scans never overlap. */
-    private CompletableFuture<Done> readAll(Map<String, List<Mapping>> mappings) {
+    /**
+     * Asks for the reports that are missing, and again for those that writes yield to. It fails only once every question has ended, so
+     * that two scans never overlap.
+     *
+     * @param allClaims whether to ask again for all that have claims
+     * @return whether any report is new
+     */
+    private CompletableFuture<Boolean> gather(boolean allClaims) {
+        List<Partition> partitions = around.metadata().state().layout().partitions();
+        reports.keySet().retainAll(partitions.stream().map(Partition::shards).collect(Collectors.toSet()));
+        ClaimMessages.Subject subject = new ClaimMessages.Subject(
+                watched.keySet().stream().sorted().toList(),
+                watched.values().stream().mapToLong(Mapping::version).max().orElse(0),
+                latestOrderMicros,
+                Math.clamp(2 * mostBytes / partitions.size(), LEAST_REPORT_BYTES, MOST_REPORT_BYTES));
         reading = true;
         readAwakeNs = around.loop().awakeNs();
-        List<CompletableFuture<Done>> reads = tails.keySet().stream()
-                .map(shard -> Done.now().thenCompose(ready -> read(shard, mappings)))
-                .toList();
-        return Futures.all(reads.stream()
-                        .map(read -> read.handle((done, error) -> Done.DONE))
+        return Futures.all(partitions.stream()
+                        .filter(partition -> isDue(partition, allClaims))
+                        .map(partition -> around.claims()
+                                .of(
+                                        partition,
+                                        subject,
+                                        tails,
+                                        () -> readAwakeNs = around.loop().awakeNs())
+                                .thenApply(report -> !report.equals(reports.put(partition.shards(), report))))
                         .toList())
-                .thenCompose(ended -> {
-                    reading = false;
-                    return Futures.all(reads);
-                })
-                .thenApply(all -> Done.DONE);
+                .whenComplete((changes, error) -> reading = false)
+                .thenApply(changes -> changes.contains(true));
     }
 
-    private CompletableFuture<Done> read(int shard, Map<String, List<Mapping>> mappings) {
-        Cursor cursor = cursors.getOrDefault(shard, Cursor.START);
-        long from = Math.max(cursor.next(), appliedOf(shard));
-        if (from >= tails.getOrDefault(shard, 0L) || cursor.orderMicros() > latestOrderMicros) {
-            return completedFuture(Done.DONE);
-        }
-        return pages.use(
-                        () -> around.log().readPast(shard, from, PAGE_BYTES),
-                        LogSource.Slice::bytes,
-                        slice -> replica.run(worker, () -> note(shard, from, slice, mappings)))
-                .thenComposeAsync(
-                        next -> {
-                            cursors.put(shard, next);
-                            readAwakeNs = around.loop().awakeNs();
-                            return read(shard, mappings);
-                        },
-                        around.loop());
+    private boolean isDue(Partition partition, boolean allClaims) {
+        FieldClaims.Report known = reports.get(partition.shards());
+        return known == null
+                || (!known.isEmpty() && (allClaims || obstacles.stream().anyMatch(partition::has)));
     }
 
-    private Cursor note(int shard, long from, LogSource.Slice slice, Map<String, List<Mapping>> mappings) {
-        if (slice.next() <= from) {
-            throw Failure.retryable("shard " + shard + " gives no write at position " + from);
-        }
-        long orderMicros = Long.MIN_VALUE;
-        for (LogRecord record : slice.records().get()) {
-            orderMicros = record.orderMicros();
-            for (Mapping mapping : mappings.getOrDefault(record.write().index(), List.of())) {
-                claims.note(mapping, shard, record);
-            }
-        }
-        return new Cursor(slice.next(), orderMicros);
+    private boolean merge() {
+        obstacles.clear();
+        claims.clear();
+        reports.values()
+                .forEach(report -> claims.add(
+                        report,
+                        (scope, path) ->
+                                !requireNonNull(watched.get(scope)).fields().containsKey(path)));
+        return true;
     }
 }

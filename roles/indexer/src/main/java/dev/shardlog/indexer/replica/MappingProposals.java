@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class MappingProposals {
     private static final Duration RETRY = Duration.ofMillis(20);
     private static final Duration RETRY_OF_READS = Duration.ofMillis(100);
+    private static final Duration LONGEST_RETRY = Duration.ofMillis(250);
 
     /** Longer than an election, and shorter than a get's wait for a replica. */
     private static final Duration STALLED_AFTER = Duration.ofSeconds(1);
@@ -23,7 +24,7 @@ public final class MappingProposals {
     /** A replica that overtakes proposes nothing, and others may be waiting for a write that it has skipped. So it then goes back. */
     private static final Duration LONGEST_YIELD = Duration.ofSeconds(3);
 
-    /** Writes that yield ask again far sooner than this. */
+    /** Writes that yield ask again sooner than this. */
     private static final Duration YIELD_OVER = Duration.ofMillis(500);
 
     private static final Duration REPORTED_AFTER = Duration.ofSeconds(5);
@@ -131,13 +132,19 @@ public final class MappingProposals {
                     if (news) {
                         end();
                     } else {
-                        loop.schedule(RETRY, this::scanOrEnd);
+                        loop.schedule(pauseAfter(RETRY), this::scanOrEnd);
                     }
                 },
                 failure -> {
                     yielding = true;
-                    loop.schedule(RETRY_OF_READS, this::scanOrEnd);
+                    loop.schedule(pauseAfter(RETRY_OF_READS), this::scanOrEnd);
                 });
+    }
+
+    /** Every replica may be waiting for the same write, so each asks the more seldom the longer it has waited. */
+    private Duration pauseAfter(Duration least) {
+        return Duration.ofNanos(
+                Math.clamp((loop.awakeNs() - yieldingAwakeNs) / 8, least.toNanos(), LONGEST_RETRY.toNanos()));
     }
 
     /** Without the metadata there is nothing to go back for. */

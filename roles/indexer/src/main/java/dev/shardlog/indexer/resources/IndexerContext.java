@@ -9,6 +9,7 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.ErasureClock;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.indexer.claims.ClaimReports;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.segments.SegmentExchange;
 import dev.shardlog.loglet.Erasure;
@@ -39,6 +40,7 @@ public record IndexerContext(
         RecentSources sources,
         IndexerTuning tuning,
         Mappings mappings,
+        ClaimReports claims,
         SegmentExchange exchange,
         Worker chores,
         Worker wideMerges,

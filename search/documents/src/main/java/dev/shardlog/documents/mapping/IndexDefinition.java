@@ -133,7 +133,7 @@ public final class IndexDefinition {
         return stored;
     }
 
-    boolean isSameAs(IndexDefinition other) {
+    public boolean isSameAs(IndexDefinition other) {
         return Arrays.equals(stored, other.stored);
     }
 

@@ -7,14 +7,17 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +44,22 @@ public final class FieldClaims {
         }
     }
 
-    /** What {@link #forgetSettled} has found. */
-    public enum Change {
-        NONE,
-        SOME,
-        /** Only the earliest claim of each kind is kept, and one has ended unmet. All are forgotten, and the log has to be read again. */
-        ALL
+    /** By path, the earliest writes that may give these fields of a scope one type. */
+    public record OfType(String scope, Field field, Map<String, Place> paths) {}
+
+    /**
+     * Claims as they are sent to another node.
+     *
+     * @param unknown by scope, the earliest patch whose fields only its document can show
+     * @param horizon the claims from here on are left out, so all later writes yield
+     */
+    public record Report(
+            List<OfType> claims,
+            Map<String, Place> unknown,
+            @Nullable Place horizon) {
+        public boolean isEmpty() {
+            return claims.isEmpty() && unknown.isEmpty() && horizon == null;
+        }
     }
 
     private static final int CLAIM_BYTES = 400;
@@ -91,22 +104,83 @@ public final class FieldClaims {
         this.mostBytes = mostBytes;
     }
 
-    /** Takes the claims of a write to this index, in any order. */
-    public void note(Mapping mapping, int shard, LogRecord record) {
+    /** Takes the claims of a write to this index, in any order. False if the write does not fit this mapping, and so claims nothing. */
+    public boolean note(Mapping mapping, int shard, LogRecord record) {
         Place place = Place.of(shard, record);
-        if (horizon != null && place.compareTo(horizon) >= 0) {
-            return;
+        if (!isBeforeHorizon(place)) {
+            return true;
         }
-        Index index = indexes.computeIfAbsent(mapping.index(), scope -> new Index());
+        Index index = indexOf(mapping.index());
         try {
             PossibleFields.of(mapping, record).stream()
                     .filter(field -> !mapping.fields().containsKey(field.getKey()))
                     .forEach(field -> claim(index, field.getKey(), kindOf(field.getValue()), place));
         } catch (Failure | JacksonException misfit) {
-            if (record.write().op() != Op.UPSERT) {
-                index.unknown = index.unknown == null ? place : earlier(index.unknown, place);
+            if (record.write().op() == Op.UPSERT) {
+                return false;
             }
+            index.unknown = earlier(index.unknown, place);
         }
+        shrink();
+        return true;
+    }
+
+    /** Those of the writes up to this time in the order. Equal claims give equal reports. */
+    public Report report(long untilMicros) {
+        record Claim(String path, Field field, Place place) {}
+        List<OfType> claims = new ArrayList<>();
+        Map<String, Place> unknown = new TreeMap<>();
+        new TreeMap<>(indexes).forEach((scope, index) -> {
+            Map<Field, Map<String, Place>> byType = new LinkedHashMap<>();
+            index.paths.entrySet().stream()
+                    .flatMap(path -> path.getValue().entrySet().stream()
+                            .map(type -> new Claim(path.getKey(), type.getKey(), type.getValue())))
+                    .filter(claim -> claim.place().orderMicros() <= untilMicros)
+                    .sorted(Comparator.comparing(Claim::place).thenComparing(Claim::path))
+                    .forEach(claim -> byType.computeIfAbsent(claim.field(), first -> new TreeMap<>())
+                            .put(claim.path(), claim.place()));
+            byType.forEach((field, paths) -> claims.add(new OfType(scope, field, paths)));
+            if (index.unknown != null && index.unknown.orderMicros() <= untilMicros) {
+                unknown.put(scope, index.unknown);
+            }
+        });
+        return new Report(claims, unknown, horizonMicros() <= untilMicros ? horizon : null);
+    }
+
+    /** Takes a report's claims, where {@code isOpen} says of a scope and a path that it has no type yet. */
+    public void add(Report report, BiPredicate<String, String> isOpen) {
+        if (report.horizon() != null) {
+            horizon = earlier(horizon, report.horizon());
+        }
+        report.unknown().forEach((scope, place) -> indexOf(scope).unknown = earlier(indexOf(scope).unknown, place));
+        for (OfType type : report.claims()) {
+            type.paths().forEach((path, place) -> {
+                if (isBeforeHorizon(place) && isOpen.test(type.scope(), path)) {
+                    claim(indexOf(type.scope()), path, type.field(), place);
+                }
+            });
+        }
+        shrink();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** No write that is later in order than this can change what it holds. */
+    public long horizonMicros() {
+        return horizon == null ? Long.MAX_VALUE : horizon.orderMicros();
+    }
+
+    private boolean isBeforeHorizon(Place place) {
+        return horizon == null || place.compareTo(horizon) < 0;
+    }
+
+    private Index indexOf(String scope) {
+        return indexes.computeIfAbsent(scope, first -> new Index());
+    }
+
+    private void shrink() {
         while (bytes > mostBytes) {
             dropLaterHalf();
         }
@@ -124,19 +198,20 @@ public final class FieldClaims {
         return field.equals(Field.DYNAMIC_DOUBLE) ? Field.DYNAMIC_LONG : field;
     }
 
-    private static Place earlier(Place one, Place other) {
-        return one.compareTo(other) <= 0 ? one : other;
+    private static Place earlier(@Nullable Place one, Place other) {
+        return one != null && one.compareTo(other) <= 0 ? one : other;
     }
 
     private static long bytesOf(String path) {
         return CLAIM_BYTES + 2L * path.length();
     }
 
-    private void dropLaterHalf() {
+    /** Makes room, at the price that the writes of the later claims yield. It must hold some bytes. */
+    public void dropLaterHalf() {
         List<Place> places =
                 indexes.values().stream().flatMap(Index::places).sorted().toList();
         Place middle = places.get(places.size() / 2);
-        horizon = middle;
+        horizon = earlier(horizon, middle);
         for (Index index : indexes.values()) {
             index.paths.values().forEach(types -> types.values().removeIf(place -> place.compareTo(middle) >= 0));
             index.paths.values().removeIf(Map::isEmpty);
@@ -154,28 +229,22 @@ public final class FieldClaims {
     }
 
     /**
-     * Forgets the claims to fields that these mappings have, and those of writes that have been applied.
+     * Forgets the claims to fields that this mapping has.
      *
      * @param applied by shard, a position that some replica has reached
+     * @return false if the log has to be read again: only the earliest claim of each kind is kept, and one has ended unmet, or there
+     *     is now room for those beyond the horizon
      */
-    public Change forgetSettled(List<Mapping> mappings, IntToLongFunction applied) {
-        boolean met = false;
-        for (Mapping mapping : mappings) {
-            Index index = indexes.get(mapping.index());
-            met |= index != null && index.paths.keySet().removeIf(mapping.fields()::containsKey);
-        }
-        if ((met && horizon != null)
-                || Stream.concat(
-                                Stream.ofNullable(horizon),
-                                indexes.values().stream().flatMap(Index::places))
-                        .anyMatch(place -> place.position() < applied.applyAsLong(place.shard()))) {
-            clear();
-            return Change.ALL;
-        }
+    public boolean forgetSettled(Mapping mapping, IntToLongFunction applied) {
+        boolean met = indexOf(mapping.index()).paths.keySet().removeIf(mapping.fields()::containsKey);
         if (met) {
             recount();
         }
-        return met ? Change.SOME : Change.NONE;
+        return !(met && horizon != null)
+                && Stream.concat(
+                                Stream.ofNullable(horizon),
+                                indexes.values().stream().flatMap(Index::places))
+                        .noneMatch(place -> place.position() < applied.applyAsLong(place.shard()));
     }
 
     public void clear() {
