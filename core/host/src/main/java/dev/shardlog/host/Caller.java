@@ -64,7 +64,7 @@ final class Caller extends Connection {
             Map<String, Service<?, ?>> services,
             ConnectionLimit.Seat seat,
             @Nullable SideLoop side) {
-        super(network.loop());
+        super(network.loop(), network.handshakeLimit());
         this.loop = network.loop();
         this.handshake = network.handshake();
         this.side = side;

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a socket: cuts what arrives into frames, and sends what it is given once in each turn of the loop. */
 abstract class Connection extends ChannelInboundHandlerAdapter {
-    private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(10);
     private static final Duration RECHECK = Duration.ofSeconds(1);
     private static final int HANDSHAKE_FRAME_BYTES = 512;
     private static final int KEPT_INBOX_BYTES = 2 << 20;
@@ -27,6 +26,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     record Outgoing(ByteBuf frame, boolean compressible) {}
 
     private final EventLoop loop;
+    private final Duration handshakeLimit;
     private @Nullable Channel channel;
     private Loop.Timer handshakeTimer = () -> {};
     private int frameLimit = HANDSHAKE_FRAME_BYTES;
@@ -43,7 +43,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private int wanted = Integer.BYTES;
     private boolean readingLength = true;
 
-    Connection(EventLoop loop) {
+    Connection(EventLoop loop, Duration handshakeLimit) {
+        this.handshakeLimit = handshakeLimit;
         this.loop = loop;
     }
 
@@ -166,7 +167,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
-        handshakeTimer = loop.schedule(HANDSHAKE_LIMIT, () -> close(Failure.unknown("the handshake timed out")));
+        handshakeTimer = loop.schedule(handshakeLimit, () -> close(Failure.unknown("the handshake timed out")));
     }
 
     @Override

@@ -29,8 +29,8 @@ final class ConnectionLimit {
     /** How long a connection that holds much has to finish, before it goes ahead of newer ones. */
     private static final Duration HEAVY_GRACE = Duration.ofSeconds(10);
 
-    /** So many may be about to show a token, and do not go before idle ones. */
-    private static final int NEWCOMERS = 64;
+    /** Those that so many turns accept may be about to show a token, and do not go before idle ones. */
+    private static final int NEWCOMERS_TURNS = 4;
 
     private static final double CROWDED = 0.75;
 
@@ -166,7 +166,8 @@ final class ConnectionLimit {
     }
 
     private @Nullable Seat leastNeeded() {
-        SequencedSet<Seat> from = strangers.size() > NEWCOMERS || idle.isEmpty() ? strangers : idle;
+        SequencedSet<Seat> from =
+                strangers.size() > NEWCOMERS_TURNS * Acceptor.perTurn(count) || idle.isEmpty() ? strangers : idle;
         return from.isEmpty() ? null : from.getFirst();
     }
 

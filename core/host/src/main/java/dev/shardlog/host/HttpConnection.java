@@ -66,6 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer.Limits limits;
     private final HttpMemory requests;
     private final HttpMemory reads;
+    private final Refusals refusals;
     private final ConnectionLimit.Seat seat;
     private final RequestDecoder decoder;
     private final HttpServer.Handler handler;
@@ -97,6 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpServer.Limits limits,
             HttpMemory requests,
             HttpMemory reads,
+            Refusals refusals,
             ConnectionLimit.Seat seat,
             RequestDecoder decoder,
             HttpServer.Handler handler,
@@ -106,6 +108,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.limits = limits;
         this.requests = requests;
         this.reads = reads;
+        this.refusals = refusals;
         this.seat = seat;
         this.decoder = decoder;
         this.share = requests.hold(0);
@@ -280,7 +283,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 () -> inputEnded || !channel.isActive(),
                 number);
         if (seat.isCrowded() && handler.mayWaitLong(call)) {
-            reply(channel, request, handler.refusal(429, CROWDED), true);
+            answer(channel, request, handler.refusal(429, CROWDED));
             return;
         }
         updateSeat();
@@ -292,9 +295,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                 LOG.error("{} {} failed", call.method(), call.uri(), error);
                             }
                             Reply answer = error == null ? reply : handler.refusal(500, "see the node's log");
-                            reply(channel, request, holdAnswer(channel, call, answer), true);
+                            answer(channel, request, holdAnswer(channel, call, answer));
                         }),
                         loop);
+    }
+
+    /** A refusal that waits for its turn holds nothing, and does not count as a request in progress. */
+    private void answer(Channel channel, HttpRequest request, Reply reply) {
+        if (reply.status() != 429 || reply.body().length > SMALL_ANSWER_BYTES) {
+            reply(channel, request, reply, true);
+            return;
+        }
+        share.release();
+        body = EMPTY;
+        state = State.REPLYING;
+        exchangeBytes += reply.body().length;
+        updateSeat();
+        refusals.add(() -> reply(channel, request, reply, true));
     }
 
     /** Returns what to send: the answer, or a refusal if it is that of a read and there is no room for it. */

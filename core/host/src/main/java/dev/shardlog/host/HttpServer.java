@@ -141,11 +141,12 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxChunkSize(CHUNK_BYTES);
         HttpMemory requests = new HttpMemory(loop, limits);
         HttpMemory reads = new HttpMemory(loop, limits);
+        Refusals refusals = new Refusals(loop);
 
-        this.listener = Sockets.listen(loop, address, tls::acceptHttp, channel -> {
+        this.listener = Sockets.listen(loop, address, tls.listens(), tls::acceptHttp, channel -> {
             RequestDecoder decoder = new RequestDecoder(decoding);
             HttpConnection connection = new HttpConnection(
-                    loop, limits, requests, reads, seats.take(channel), decoder, handler, () -> keepsAlive);
+                    loop, limits, requests, reads, refusals, seats.take(channel), decoder, handler, () -> keepsAlive);
             connections.add(connection);
             channel.closeFuture().addListener(closed -> connections.remove(connection));
             return List.of(

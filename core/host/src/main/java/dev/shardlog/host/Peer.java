@@ -5,7 +5,9 @@ import dev.shardlog.host.Handshake.Challenge;
 import dev.shardlog.host.Handshake.Response;
 import dev.shardlog.host.Handshake.Welcome;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
     private static final int MAX_CALLS = 100_000;
+    private static final int MOST_PATIENCE = 8;
     private static final long FIRST_REDIAL_NS = Duration.ofMillis(10).toNanos();
     private static final long LAST_REDIAL_NS = Duration.ofMillis(100).toNanos();
 
@@ -44,6 +47,7 @@ final class Peer {
             EventLoop loop,
             Tls tls,
             Handshake handshake,
+            Duration handshakeLimit,
             boolean asNode,
             Worker resolver,
             Backlog backlog,
@@ -61,6 +65,9 @@ final class Peer {
 
     /** The requests that were encoded before the handshake told their level. */
     private final Map<Long, Request<?>> early = new LinkedHashMap<>();
+
+    /** A listener that is short of CPU takes its callers in order. One that gives up and dials again only loses its place. */
+    private final GrowingTimeout handshakes;
 
     private long lastCall;
 
@@ -80,6 +87,8 @@ final class Peer {
         this.address = address;
         this.backlog = dialer.backlog().share();
         this.redialAtNs = loop.nowNs();
+        this.handshakes = new GrowingTimeout(
+                loop, dialer.handshakeLimit(), dialer.handshakeLimit().multipliedBy(MOST_PATIENCE));
     }
 
     /** As of the last handshake. */
@@ -103,10 +112,18 @@ final class Peer {
         calls.put(id, new Call<>(Wire.answerType(request.getClass()), deadlineNs, earlyParts, result));
         sweepBy(deadlineNs);
         if (line == null) {
-            line = new Line();
-            loop.schedule(Duration.ofNanos(Math.max(0, redialAtNs - loop.nowNs())), line::dial);
+            loop.detach(handshakes.call(this::open));
+        } else {
+            line.pump();
         }
-        line.pump();
+    }
+
+    /** Ends with the handshake. */
+    private CompletableFuture<Done> open(Duration handshakeLimit) {
+        Line opening = new Line(handshakeLimit);
+        line = opening;
+        loop.schedule(Duration.ofNanos(Math.max(0, redialAtNs - loop.nowNs())), opening::dial);
+        return opening.opened;
     }
 
     private void queue(long id, Request<?> request, int level) {
@@ -205,11 +222,12 @@ final class Peer {
         private @Nullable Challenge challenge;
         private @Nullable Response response;
         private final BooleanSupplier authoritiesHold = dialer.handshake().authoritiesHold();
+        private final CompletableFuture<Done> opened = new CompletableFuture<>();
         private boolean welcomed;
         private int level;
 
-        Line() {
-            super(loop);
+        Line(Duration handshakeLimit) {
+            super(loop, handshakeLimit);
         }
 
         void dial() {
@@ -230,7 +248,7 @@ final class Peer {
                             loop,
                             resolved,
                             loop.timings().dial(),
-                            () -> dialer.tls().dial(address),
+                            () -> dialer.tls().dialUntimed(address),
                             this)
                     .addListener(attempt -> {
                         if (!attempt.isSuccess()) {
@@ -274,6 +292,7 @@ final class Peer {
                 requeueAt(level);
                 hasSideLoop = welcome.hasSideLoop();
                 welcomed = true;
+                opened.complete(Done.DONE);
                 warned = false;
                 redialGapNs = FIRST_REDIAL_NS;
                 pump();
@@ -288,6 +307,7 @@ final class Peer {
         @Override
         void closed(Failure why) {
             line = null;
+            opened.completeExceptionally(why);
             redialAtNs = loop.nowNs() + redialGapNs;
             redialGapNs = Math.min(2 * redialGapNs, LAST_REDIAL_NS);
             if (!why.isTransient() && dialer.asNode() && !warned) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SocketNetwork implements Network {
     private static final double PART_OF_FILES = 0.125;
+    private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(10);
 
     private final EventLoop loop;
     private final Peer.Dialer dialer;
@@ -40,12 +41,18 @@ public final class SocketNetwork implements Network {
     }
 
     SocketNetwork(EventLoop loop, Credentials credentials, Levels levels) {
+        this(loop, credentials, levels, HANDSHAKE_LIMIT);
+    }
+
+    /** @param handshakeLimit how long a listener waits for a handshake to end, and a caller at first */
+    SocketNetwork(EventLoop loop, Credentials credentials, Levels levels, Duration handshakeLimit) {
         this.loop = loop;
         this.clients = new ClientConnections(credentials::identify);
         this.dialer = new Peer.Dialer(
                 loop,
                 credentials.tls(),
                 new Handshake(credentials, levels),
+                handshakeLimit,
                 credentials.isNode(),
                 loop.worker("resolver"),
                 new Backlog(HeapPlan.OF_THIS_PROCESS.backlogBytes()),
@@ -65,6 +72,7 @@ public final class SocketNetwork implements Network {
         int port = Sockets.port(Sockets.listen(
                 loop,
                 address,
+                true,
                 dialer.tls()::acceptBinary,
                 channel -> List.of(new Caller(
                         dialer, dialer.handshake().challenge(), clients, services, seats.take(channel), side))));

@@ -11,11 +11,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -47,6 +46,7 @@ final class Sockets {
     /** The most that one read from a socket brings. */
     static final int READ_BYTES = 256 << 10;
 
+    private static final int PROBE_AFTER_SECONDS = 10;
     private static final boolean EPOLL = Epoll.isAvailable();
 
     private Sockets() {}
@@ -55,23 +55,29 @@ final class Sockets {
         return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    /** Blocks until the port is bound, so it must not be called on the loop. */
+    /**
+     * Blocks until the port is bound, so it must not be called on the loop.
+     *
+     * @param shakesHands whether a caller needs an answer before it can send a request
+     */
     static Channel listen(
             EventLoop loop,
             Address address,
+            boolean shakesHands,
             Supplier<List<ChannelHandler>> tls,
             Function<Channel, List<ChannelHandler>> handlers) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new ChannelInboundHandlerAdapter() {
-                    @Override
-                    public void channelRead(ChannelHandlerContext context, Object connection) {
-                        loop.noteAccept();
-                        context.fireChannelRead(connection);
-                    }
-                })
+                // By default epoll takes one connection a turn. NIO takes all of a turn's before the acceptor sees the
+                // first.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(EPOLL ? Acceptor.MOST_PER_TURN : Acceptor.perTurn(0)))
+                .handler(new Acceptor(loop, shakesHands))
                 .childHandler(pipeline(tls, handlers))
                 .bind(new InetSocketAddress(address.host(), address.port()))
                 .awaitUninterruptibly();
@@ -97,6 +103,10 @@ final class Sockets {
             // TCP backs off for minutes when packets vanish. A new connection notices a healed network within one dial.
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, (int)
                     loop.timings().unacknowledged().toMillis());
+            // A caller that waits for a handshake sends nothing, and would not notice that the listener's machine has
+            // gone.
+            bootstrap.option(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS);
+            bootstrap.option(EpollChannelOption.TCP_KEEPINTVL, 1);
         }
         return bootstrap.connect(to);
     }

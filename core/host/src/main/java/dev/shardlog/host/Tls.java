@@ -158,6 +158,17 @@ public final class Tls {
         return dialing == null ? List.of() : List.of(dialing.newHandler(Sockets.BUFFERS, to.host(), to.port()));
     }
 
+    /** The same, for a caller that limits the time of the handshake itself. */
+    List<ChannelHandler> dialUntimed(Address to) {
+        List<ChannelHandler> handlers = dial(to);
+        handlers.forEach(handler -> ((SslHandler) handler).setHandshakeTimeoutMillis(0));
+        return handlers;
+    }
+
+    boolean listens() {
+        return contexts.http() != null;
+    }
+
     List<ChannelHandler> acceptBinary() {
         return accept(contexts.binary());
     }

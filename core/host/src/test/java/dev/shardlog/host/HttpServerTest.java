@@ -124,6 +124,24 @@ class HttpServerTest implements HttpServer.Handler {
     }
 
     @Test
+    void otherWorkDoesNotWaitBehindACrowdOfRefusals() throws IOException {
+        List<Socket> crowd = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            crowd.add(send("GET /held HTTP/1.1\r\nConnection: close\r\n\r\n"));
+        }
+        heldCalls.acquireUninterruptibly(crowd.size());
+        CompletableFuture<Boolean> allWereSent = new CompletableFuture<>();
+        loop.execute(() -> {
+            heldReply.complete(refusal(429, "busy"));
+            loop.execute(() -> loop.execute(() -> allWereSent.complete(server.isIdle())));
+        });
+        assertThat(allWereSent.join()).isFalse();
+        for (Socket socket : crowd) {
+            assertThat(answers(socket)).containsExactly("429", "<busy>");
+        }
+    }
+
+    @Test
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
         assertThat(answers(send(post("/slow", 3) + post("/private", 9) + chunked(3, 100) + LAST)))
                 .containsExactly("200", "</slow:3>", "401", "<no>", "200", "</chunked:300>", "200", "</last:0>");
