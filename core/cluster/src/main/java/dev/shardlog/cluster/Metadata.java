@@ -126,8 +126,16 @@ public interface Metadata {
         }
     }
 
-    /** What each running node last said of itself, by name. */
+    /**
+     * What each running node last said of itself, by name. The answer grows with the cluster, and comes from the leader. So it is
+     * for coordinators and operators, and not for what every node does.
+     */
     CompletableFuture<Map<String, Condition>> conditions();
+
+    /** At least the figures of the disks that are full or low. While all have room that is nothing, so any node may ask. */
+    default CompletableFuture<Map<String, Condition>> lowDisks() {
+        return conditions();
+    }
 
     /**
      * Sends a request to every member. It gives the answers {@code grace} after a majority has answered, or once all have

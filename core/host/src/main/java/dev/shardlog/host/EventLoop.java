@@ -36,6 +36,10 @@ public final class EventLoop implements Loop, AutoCloseable {
     /** A turn may skip its sockets, so one that finds nothing does not show that nothing waits. So many in a row do. */
     private static final int EMPTY_TURNS = 8;
 
+    /** Machines that have booted together have the same uptime, and would all run their periodic tasks at the same moment. */
+    private static final long PHASE_NS =
+            new SecureRandom().nextLong(Duration.ofDays(1).toNanos());
+
     private static final int SEED_BYTES = 48;
     private static final long CLOSE_WAIT_SECONDS = 10;
 
@@ -151,7 +155,7 @@ public final class EventLoop implements Loop, AutoCloseable {
 
     @Override
     public Duration pauseOf(Duration period) {
-        return Duration.ofNanos(pauseNs(period.toNanos(), nowNs()));
+        return Duration.ofNanos(pauseNs(period.toNanos(), nowNs() + PHASE_NS));
     }
 
     /**

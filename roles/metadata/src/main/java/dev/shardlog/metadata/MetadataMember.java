@@ -17,6 +17,7 @@ import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.feed.MetadataProtocol.ListLowDisks;
 import dev.shardlog.cluster.feed.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
@@ -24,6 +25,7 @@ import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
 import dev.shardlog.cluster.feed.MetadataProtocol.Testify;
 import dev.shardlog.cluster.feed.StatePieces;
 import dev.shardlog.cluster.feed.Transfers;
+import dev.shardlog.cluster.status.FreeSpace;
 import dev.shardlog.metadata.Gate.HandOver;
 import dev.shardlog.metadata.Gate.Standing;
 import dev.shardlog.metadata.Gate.SurveyMember;
@@ -35,6 +37,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.SharedRead;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -404,9 +407,12 @@ public final class MetadataMember {
                 (parts, request) -> parts.commands()
                         .commit(request.command(), request.stamp())
                         .thenApply(refusal -> new Outcome(answerSince(request.since()), refusal.orElse(null))));
-        SharedRead<Done> own = new SharedRead<>(loop, () -> leader().consensus().read());
+        SharedRead<Done> own = new SharedRead<>(
+                loop, MetadataProtocol.READ_GAP, () -> leader().consensus().read());
         SharedRead<Delta> leaders = new SharedRead<>(
-                loop, () -> running().consensus().forward(new SyncState(MetadataProtocol.VERSION_ONLY)));
+                loop,
+                MetadataProtocol.READ_GAP,
+                () -> running().consensus().forward(new SyncState(MetadataProtocol.VERSION_ONLY)));
         network.serve(SyncState.class, request -> {
             if (self.equals(knownLeader())) {
                 return own.join().thenApply(read -> answerSince(request.since()));
@@ -420,6 +426,10 @@ public final class MetadataMember {
                 ListConditions.class,
                 (parts, request) -> completedFuture(
                         parts.fitness().annotate(parts.detector().conditions())));
+        serveAsLeader(
+                ListLowDisks.class,
+                (parts, request) -> completedFuture(
+                        FreeSpace.lowDisks(feed.state(), parts.detector().conditions())));
         network.serve(NodeHeartbeat.class, beat -> {
             hear(new Testimony(beat.name(), beat.seen()));
             running().detector().heard(beat);

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 /** Keeps spare copies from filling a bundled store, which snapshots, the metadata's archive and a fallback need too. */
 public final class SpareRoom {
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
-    private static final int PART_LEFT = 8;
 
     private List<String> cramped = List.of();
     private boolean full;
@@ -27,7 +26,7 @@ public final class SpareRoom {
             if (makesCopies.test(state)
                     && state.backends().containsKey(LogArchive.BACKEND)
                     && BundledStore.holds(state, LogArchive.BACKEND)) {
-                loop.detach(metadata.conditions().thenAccept(conditions -> {
+                loop.detach(metadata.lowDisks().thenAccept(conditions -> {
                     cramped = crampedStores(state, conditions);
                     full = FreeSpace.of(state, conditions, LogArchive.BACKEND)
                             .byNode()
@@ -41,16 +40,8 @@ public final class SpareRoom {
     }
 
     static List<String> crampedStores(ClusterState state, Map<String, Condition> conditions) {
-        return FreeSpace.of(state, conditions, LogArchive.BACKEND).byNode().entrySet().stream()
-                .filter(free -> {
-                    Map<String, Long> figures = conditions
-                            .getOrDefault(free.getKey(), Condition.STARTING)
-                            .figures();
-                    long used = figures.getOrDefault(Condition.STORED_BYTES, 0L)
-                            + figures.getOrDefault(Condition.SNAPSHOT_BYTES, 0L);
-                    return free.getValue() < (free.getValue() + used) / PART_LEFT;
-                })
-                .map(Map.Entry::getKey)
+        return FreeSpace.of(state, conditions, LogArchive.BACKEND).byNode().keySet().stream()
+                .filter(store -> FreeSpace.isLow(conditions.getOrDefault(store, Condition.STARTING)))
                 .toList();
     }
 

@@ -17,6 +17,7 @@ import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.feed.MetadataProtocol.ListLowDisks;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
@@ -28,6 +29,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.SharedRead;
 import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
@@ -47,12 +49,16 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataClient implements Metadata {
     private static final int MAX_SYNC_ROUNDS = 4;
 
+    /** However many ask this node for its health at once, the leader sends it all nodes' figures no more often than this. */
+    private static final Duration CONDITIONS_GAP = Duration.ofMillis(200);
+
     private final Loop loop;
     private final Network network;
     private final List<Address> configured;
     private final Timings timings;
     private final MemberSeeker seeker;
     private final Trigger syncRound;
+    private final SharedRead<Map<String, Condition>> conditions;
     private final Release release;
     private final ClientSession session;
     private final StateCopy copy;
@@ -103,6 +109,7 @@ public final class MetadataClient implements Metadata {
         this.seeker = new MemberSeeker(loop, network, configured);
         this.syncRound =
                 new Trigger(loop, sibling == null ? Duration.ZERO : MetadataProtocol.READ_GAP, this::startSyncRound);
+        this.conditions = new SharedRead<>(loop, CONDITIONS_GAP, () -> askLeader(new ListConditions()));
         this.sibling = sibling;
         this.release = release;
         this.session = new ClientSession(loop);
@@ -290,7 +297,16 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public CompletableFuture<Map<String, Condition>> conditions() {
-        return seeker.call(new ListConditions(), timings.metadataCall()).thenApply(Served::answer);
+        return conditions.join();
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Condition>> lowDisks() {
+        return state().format() < ListLowDisks.LEVEL ? conditions() : askLeader(new ListLowDisks());
+    }
+
+    private <R> CompletableFuture<R> askLeader(Request<R> request) {
+        return seeker.call(request, timings.metadataCall()).thenApply(Served::answer);
     }
 
     @Override

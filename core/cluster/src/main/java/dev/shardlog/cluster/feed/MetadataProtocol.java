@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.util.List;
@@ -151,6 +152,13 @@ public final class MetadataProtocol {
     /** To the leader. */
     @WireName("metadata.list-conditions")
     public record ListConditions() implements Request<Map<String, Condition>> {}
+
+    /** To the leader. See {@link dev.shardlog.cluster.Metadata#lowDisks}. */
+    @Since(ListLowDisks.LEVEL)
+    @WireName("metadata.list-low-disks")
+    public record ListLowDisks() implements Request<Map<String, Condition>> {
+        public static final int LEVEL = 6;
+    }
 
     /** To any member, with or without a leader. The answer is empty if the member waits for nothing. */
     @WireName("metadata.ask-waiting-for")

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Condition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The free disk space of a backend, from the heartbeats of the nodes that store it. An outside bucket has no such nodes. */
 public record FreeSpace(Map<String, Long> byNode) {
     private static final int COPIES = 3;
+    private static final int LOW_PART = 8;
 
     /** A drain leaves this part of its size free, for the shards that write to its target. */
     private static final int DRAIN_MARGIN_PARTS = 4;
@@ -39,6 +41,30 @@ public record FreeSpace(Map<String, Long> byNode) {
             }
         }
         return new FreeSpace(byNode);
+    }
+
+    /** Of these reports, the figures of the brokers' and bundled stores' disks that are full or {@linkplain #isLow low}. */
+    public static Map<String, Condition> lowDisks(ClusterState state, Map<String, Condition> conditions) {
+        Map<String, Condition> low = new TreeMap<>();
+        for (Member member : state.members().values()) {
+            Condition told = conditions.getOrDefault(member.name(), Condition.STARTING);
+            if (member.role() != Role.INDEXER
+                    && (isLow(told) || Objects.equals(told.figures().get(Condition.FREE_BYTES), 0L))) {
+                Map<String, Long> figures = new TreeMap<>(told.figures());
+                figures.keySet()
+                        .retainAll(Set.of(Condition.FREE_BYTES, Condition.STORED_BYTES, Condition.SNAPSHOT_BYTES));
+                low.put(member.name(), new Condition("", figures));
+            }
+        }
+        return low;
+    }
+
+    /** Whether less than an eighth of a node's room is free. */
+    public static boolean isLow(Condition node) {
+        Long free = node.figures().get(Condition.FREE_BYTES);
+        long used = node.figures().getOrDefault(Condition.STORED_BYTES, 0L)
+                + node.figures().getOrDefault(Condition.SNAPSHOT_BYTES, 0L);
+        return free != null && free < (free + used) / LOW_PART;
     }
 
     /** The room that a backend lacks for all that its drains have yet to bring, in words for an operator. */

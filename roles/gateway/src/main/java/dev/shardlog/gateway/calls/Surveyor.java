@@ -96,6 +96,11 @@ public final class Surveyor {
         return loop.timings();
     }
 
+    /** By {@link Metadata#lowDisks}. Never fails. */
+    public CompletableFuture<Optional<Map<String, Condition>>> lowDisks() {
+        return attempt(METADATA_WAIT, metadata.lowDisks());
+    }
+
     public long nowMicros() {
         return metadata.nowMicros();
     }

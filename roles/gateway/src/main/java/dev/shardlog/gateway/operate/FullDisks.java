@@ -29,7 +29,7 @@ public final class FullDisks {
         this.look = new Trigger(
                 loop,
                 LOOK_EVERY,
-                () -> loop.detach(surveyor.conditions().thenAccept(conditions -> {
+                () -> loop.detach(surveyor.lowDisks().thenAccept(conditions -> {
                     ClusterState state = metadata.state();
                     seenNs = loop.nowNs();
                     complaints = state.backends().keySet().stream()
