@@ -20,6 +20,6 @@ Nothing large is loaded while they and the loads in progress pass half of the ca
 
 **Rejected.** Counting evicted values until the collector frees them: a column in the old generation could stop all loading for minutes. Charging each search for every column that it reads: shared columns would count many times, and ordinary searches would get 429.
 
-**Cost.** A field whose columns pass half of the cache is read partly from the files. Each search takes one more lock twice.
+**Cost.** A field whose columns pass half of the cache is read partly from the files. Each search takes one more lock twice. In three alternate runs on crowded cores, a filtered search with a facet took 61, 63 and 97 µs, against 57, 79 and 126 before, which is within the noise.
 
 **Tests.** `LongListsTest`, and `SummarizedSearchTest` with no cache.

@@ -19,6 +19,7 @@ import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -243,8 +244,16 @@ class FollowingTest {
         rig.nodes.get(follower).pause();
         run(20);
         rig.nodes.get(follower).resume();
-        run(20);
-        assertThat(figure(follower, "lag_millis")).isLessThan(1500);
+        run(10);
+
+        // With so small a buffer the lag rises and falls, so one instant says little.
+        long[] lags = new long[40];
+        for (int i = 0; i < lags.length; i++) {
+            rig.world.runFor(Duration.ofMillis(250));
+            lags[i] = figure(follower, "lag_millis");
+        }
+        assertThat(Arrays.stream(lags)).allMatch(lag -> lag < 2000);
+        assertThat(Arrays.stream(lags).filter(lag -> lag < 1500)).hasSizeGreaterThanOrEqualTo(lags.length * 3 / 4);
         assertAllAgree();
     }
 
