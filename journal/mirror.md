@@ -60,12 +60,12 @@ A cut-off cluster can still put and delete, so neither may count:
 The mirror has a folder of its own, with a random name, which becomes the new cluster's folder and its nodes' id. So the way back can use the first bucket again.
 I meant to change the cluster's id too, but snapshots carry it. So `status` keeps the old one.
 
-The old cluster is not stopped by the fence, only told. That allows a drill beside production, and leaves it to the operator to keep clients off two clusters.
+The old cluster is not stopped by the fence, only told. That allows a drill beside production. Since 0.8.0 a failover [stops it](bugs/loss-2004.md).
 
 ## What the lag cannot know
 
 A step back of the date once [lowered it](bugs/wrong-1622.md). A bucket that loses objects [makes it wrong](bugs/wrong-1621.md) until that is seen. An emptied one is seen at the next mark, and a single object within two listings of its shard, which is 10 minutes at most. The lag is then void until all is copied again.
-`promote` checks that everything exists, but reads nothing back. A snapshot's pack that is damaged in the first bucket is copied as it is.
+At first `promote` read nothing back, and a damaged snapshot was copied as it was. That [lost data](bugs/loss-2002.md).
 
 ## Measured
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only `mirror` checked that the two buckets differ.
 
-**Fix.** The move is refused. Like that check, it compares the buckets' addresses, so another name for the same bucket passes.
+**Fix.** The move is refused. Like that check, it compares the buckets' addresses, so another name for the same bucket passed until [loss-2008](loss-2008.md).
 
 **Test.** `BucketMoveTest.aMoveIntoTheMirrorsBucketIsRefused`.

@@ -11,6 +11,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * mirror/metadata/TIMELINE/N     a {@link MirrorMark}, or its change since the one before
  * mirror/timelines/TIMELINE      the mirrored cluster has been recovered, which ends the earlier timelines
  * mirror/promoted                the fence
+ * mirror/replaced                the promotion is no drill, so the mirrored cluster must take no more writes
+ * mirror/asked                   a promotion wants a sign of life, which the mirrored cluster gives by deleting this
+ * mirror/label                   see {@link dev.shardlog.bucket.SecondBucket}
  * </pre>
  *
  * <p>A promotion stores the fence first and reads second. A keeper stores a mark first and looks for the fence second. So a promotion
@@ -40,6 +44,8 @@ public final class MirrorMarks {
 
     private static final String ROOT = "mirror/";
     private static final String FENCE = ROOT + "promoted";
+    private static final String REPLACED = ROOT + "replaced";
+    private static final String ASKED = ROOT + "asked";
     private static final byte[] CONTENTS = {'S', 'L', 'M', 'F', 0, 0, 0, 1};
 
     /** @param whole false if there were later marks, which are damaged or lost */
@@ -103,6 +109,35 @@ public final class MirrorMarks {
 
     public CompletableFuture<Boolean> isFenced() {
         return bucket.get(FENCE).thenApply(Optional::isPresent);
+    }
+
+    public CompletableFuture<Boolean> isFenceListed() {
+        return bucket.isListed(FENCE);
+    }
+
+    /** A promotion may have stopped between the two. */
+    public CompletableFuture<Boolean> isPromoted() {
+        return isFenced().thenCombine(isReplaced(), Boolean::logicalOr);
+    }
+
+    public CompletableFuture<Done> markReplaced() {
+        return bucket.put(REPLACED, CONTENTS);
+    }
+
+    public CompletableFuture<Boolean> isReplaced() {
+        return bucket.get(REPLACED).thenApply(Optional::isPresent);
+    }
+
+    public CompletableFuture<Done> askForSignOfLife() {
+        return bucket.put(ASKED, CONTENTS);
+    }
+
+    public CompletableFuture<Boolean> isAskedForSignOfLife() {
+        return bucket.get(ASKED).thenApply(Optional::isPresent);
+    }
+
+    public CompletableFuture<Done> giveSignOfLife() {
+        return bucket.delete(List.of(ASKED));
     }
 
     /** Completes unless a promotion, or a keeper of a later timeline, has begun. */

@@ -22,7 +22,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Copies a cluster's objects to another bucket, and reads each back. It deletes none from the source, and can be repeated. */
+/**
+ * Copies a cluster's objects to another bucket. It reads each twice, stores it, and reads it back. It knows no checksums, so its callers
+ * make a {@link ReadBack} of the data. It deletes nothing from the source, and can be repeated.
+ */
 public final class BucketCopy {
     private static final int ATTEMPTS = 8;
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -69,7 +72,7 @@ public final class BucketCopy {
                         withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent)));
     }
 
-    /** Fails if the target's endpoints lead to several buckets. */
+    /** Fails if the target's endpoints lead to several buckets. One that is silent is not used again, so it is for a short-lived client. */
     public CompletableFuture<?> proveTarget() {
         return proveEndpoints(target);
     }
@@ -127,19 +130,39 @@ public final class BucketCopy {
 
     /** Copies those of these objects that still exist, and tells of each once the target has returned it. */
     public CompletableFuture<List<Done>> copyEach(List<String> keys, Consumer<String> stored) {
+        return each(keys, key -> copy(key, stored));
+    }
+
+    /** Copies those of these objects that still exist, and that the target lacks. What it has may be sounder than the source by now. */
+    public CompletableFuture<List<Done>> copyMissing(List<String> keys) {
+        return each(
+                keys,
+                key -> unlessUnserved(target.get(key, 0, 1).thenApply(Optional::isPresent), true)
+                        .thenCompose(isThere -> isThere ? Done.now() : copy(key, stored -> {})));
+    }
+
+    private static CompletableFuture<Boolean> unlessUnserved(CompletableFuture<Boolean> look, boolean otherwise) {
+        return look.exceptionally(error -> {
+            var _ = Failure.of(error);
+            return otherwise;
+        });
+    }
+
+    private CompletableFuture<List<Done>> each(List<String> keys, Function<String, CompletableFuture<Done>> step) {
         Queue<String> left = new ArrayDeque<>(keys);
         List<CompletableFuture<Done>> workers =
                 Stream.generate(CompletableFuture<Done>::new).limit(atOnce).toList();
-        workers.forEach(finished -> drain(left, stored, finished));
+        workers.forEach(finished -> drain(left, step, finished));
         return Futures.all(workers);
     }
 
-    private void drain(Queue<String> left, Consumer<String> stored, CompletableFuture<Done> finished) {
+    private void drain(
+            Queue<String> left, Function<String, CompletableFuture<Done>> step, CompletableFuture<Done> finished) {
         String key = left.poll();
         if (key == null) {
             finished.complete(Done.DONE);
         } else {
-            loop.when(retry(() -> copy(key, stored)), done -> drain(left, stored, finished), failure -> {
+            loop.when(retry(() -> step.apply(key)), done -> drain(left, step, finished), failure -> {
                 left.clear();
                 finished.completeExceptionally(
                         new Failure(failure.kind(), "cannot copy " + key + ": " + failure.getMessage()));
@@ -148,7 +171,7 @@ public final class BucketCopy {
     }
 
     private CompletableFuture<Done> copy(String key, Consumer<String> stored) {
-        return source.get(key)
+        return readTwice(key)
                 .thenCompose(found -> found.isEmpty()
                         ? Done.now()
                         : store(key, found.get()).thenApply(done -> {
@@ -157,10 +180,23 @@ public final class BucketCopy {
                         }));
     }
 
+    private CompletableFuture<Optional<byte[]>> readTwice(String key) {
+        return source.get(key)
+                .thenCompose(first -> first.isEmpty()
+                        ? completedFuture(first)
+                        : source.get(key).thenApply(second -> {
+                            if (second.isPresent() && !Arrays.equals(first.get(), second.get())) {
+                                throw Failure.unknown("two reads of it differ");
+                            }
+                            return second.isPresent() ? first : second;
+                        }));
+    }
+
     private CompletableFuture<Done> store(String key, byte[] contents) {
         Supplier<CompletableFuture<Boolean>> isStored =
                 () -> target.get(key).thenApply(stored -> Arrays.equals(stored.orElse(null), contents));
-        return isStored.get()
+        // A store may refuse to serve a damaged or cold object, which a put mends.
+        return unlessUnserved(isStored.get(), false)
                 .thenCompose(already -> already
                         ? completedFuture(true)
                         : target.put(key, contents).thenCompose(done -> isStored.get()))

@@ -41,7 +41,7 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
     }
 
     /**
-     * The old cluster may have given the positions after the mark, so a gap follows. It ends at an empty segment, as that of an owner
+     * The old cluster may have given the positions after the mark, also beyond gaps of its own, so a wider gap follows. It ends at an empty segment, as that of an owner
      * who died before its first block.
      */
     private Chain closed(Shard shard, Placement nowhere) {
@@ -65,7 +65,7 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
                 new SegmentId(shard.number(), chain.epoch(), 0),
                 LogArchive.BACKEND,
                 nowhere,
-                mark.endOf(shard.number()) + Gap.AFTER_RECOVERY);
+                mark.endOf(shard.number()) + Gap.AFTER_PROMOTION);
         return new Chain(
                 chain.epoch() + 1,
                 chain.copies(),

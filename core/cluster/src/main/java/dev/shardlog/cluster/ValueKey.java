@@ -67,6 +67,8 @@ public enum ValueKey {
     MIRROR_ACCESS("mirror/access"),
     MIRROR_MARK("mirror/mark"),
     MIRROR_PROGRESS("mirror/progress"),
+    @Since(Mirror.STOP_LEVEL)
+    MIRROR_REPLACED("mirror/replaced"),
 
     // Settings, tokens and producers
     CHANGE_FEED("changes", Trait.DECIDES_ANSWERS),

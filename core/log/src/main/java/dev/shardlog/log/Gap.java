@@ -12,6 +12,12 @@ public record Gap(long from, long to) {
     /** Skipped for each recovery. No shard gives so many positions, even with all its gaps for lost brokers. */
     public static final long AFTER_RECOVERY = 1L << 40;
 
+    /**
+     * Skipped for each promotion of a mirror. The old cluster may have gone through 15 recoveries that its mirror never saw. And after
+     * all the timelines that a cluster can have, a position still fits in a double.
+     */
+    public static final long AFTER_PROMOTION = 16 * AFTER_RECOVERY;
+
     /** Skipped when two brokers of an open segment are lost. No segment holds so many positions. */
     public static final long AFTER_LOST_BROKERS = 1L << 32;
 

@@ -39,6 +39,11 @@ public interface LogCopy {
     /** @param needless the keys of dead segments' packs, and of those that a longer one has replaced */
     record Tidied(List<String> needless, boolean hasLostAny) {}
 
+    /**
+     * Slowly reads back what has been stored of a shard, and tells of damage as it finds it. That is copied by the next {@link #extend}.
+     */
+    CompletableFuture<?> scrub(int shard, Runnable onDamage);
+
     long copiedBytes();
 
     /** Starts no further pack. */

@@ -11,6 +11,7 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.LostWrites;
@@ -334,7 +335,7 @@ public final class Gateway implements HttpServer.Handler {
         IntConsumer finished = metrics.start(match.route()).andThen(meter.start(match.route()));
         long startedNs = loop.nowNs();
         long arrivedAt = metadata.state().version();
-        return (match.permission() == WRITE ? arrival.admitWrite(loop, metadata) : Done.now())
+        return (match.permission() == WRITE ? admitWrite(arrival) : Done.now())
                 .thenCompose(admitted -> match.answer().get())
                 .thenCompose(reply -> changesNames(match) || changesConsumersOrSettings(match)
                         ? archive.beforeAnswer(arrivedAt).thenApply(archived -> reply)
@@ -352,6 +353,13 @@ public final class Gateway implements HttpServer.Handler {
                 .thenCompose(reply ->
                         gzip.deflated(request, match.offload(), match.permission() == READ ? withAdvice(reply) : reply))
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
+    }
+
+    private CompletableFuture<Done> admitWrite(Arrival arrival) {
+        return arrival.admitWrite(loop, metadata).thenApply(admitted -> {
+            Mirror.requireNotReplaced(metadata.state());
+            return admitted;
+        });
     }
 
     private Reply withAdvice(Reply reply) {

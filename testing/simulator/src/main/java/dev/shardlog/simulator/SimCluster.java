@@ -327,7 +327,10 @@ public final class SimCluster {
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG ->
                 parts.startObjectLog(
-                        strayBuckets.getOrDefault(name, bucket), root, backend, new SimMirrorAccess(node, otherBucket));
+                        strayBuckets.getOrDefault(name, bucket),
+                        root,
+                        backend,
+                        new SimMirrorAccess(node, otherBucket, root));
             case INDEXER -> movableBuckets.put(name, parts.startIndexer(strayBuckets.getOrDefault(name, bucket), root));
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }

@@ -5,7 +5,7 @@ import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.MirrorProgress;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
 import dev.shardlog.objectlog.spare.MirrorPacks;
@@ -101,15 +101,20 @@ public final class SimMirror {
                 .toList();
     }
 
-    /** Begins a promotion, on a process that reaches only the mirror's bucket. */
+    /** Begins a drill, on a process that reaches only the mirror's bucket. */
     public CompletableFuture<MirrorPromotion.Result> promote(
             SimNode node, SimCluster.Shape shape, String backend, boolean acceptsLoss) {
+        return promote(node, shape, backend, MirrorPromotion.Intent.DRILL, acceptsLoss);
+    }
+
+    private CompletableFuture<MirrorPromotion.Result> promote(
+            SimNode node, SimCluster.Shape shape, String backend, MirrorPromotion.Intent intent, boolean acceptsLoss) {
         return new MirrorPromotion(
                         node,
                         cluster.otherBucket().view(node, folder() + "/"),
-                        MirrorPacks::listedIn,
-                        Snapshot::objectsOf)
-                .run(SimCluster.firstCommand(shape, backend), acceptsLoss, node.wallMicros());
+                        MirrorPacks::verify,
+                        SnapshotCheck::unsound)
+                .run(SimCluster.firstCommand(shape, backend), intent, acceptsLoss, node.wallMicros());
     }
 
     public MirrorPromotion.Result promote(SimCluster.Shape shape, String backend) {
@@ -117,9 +122,16 @@ public final class SimMirror {
     }
 
     public MirrorPromotion.Result promote(SimCluster.Shape shape, String backend, boolean acceptsLoss) {
+        return promote(shape, backend, MirrorPromotion.Intent.DRILL, acceptsLoss);
+    }
+
+    public MirrorPromotion.Result promote(
+            SimCluster.Shape shape, String backend, MirrorPromotion.Intent intent, boolean acceptsLoss) {
         SimNode node = world.start("promote");
         try {
-            return world.await(promote(node, shape, backend, acceptsLoss));
+            CompletableFuture<MirrorPromotion.Result> promotion = promote(node, shape, backend, intent, acceptsLoss);
+            world.runUntil(Duration.ofMinutes(10), "the promotion to end", promotion::isDone);
+            return world.await(promotion);
         } finally {
             node.kill();
         }
@@ -180,7 +192,7 @@ public final class SimMirror {
             at = page.next();
         }
         History.check(
-                at == mark.endOf(shard) && new Gap(at, at + Gap.AFTER_RECOVERY).equals(chain.gapAt(at)),
+                at == mark.endOf(shard) && new Gap(at, at + Gap.AFTER_PROMOTION).equals(chain.gapAt(at)),
                 "the log ends at the mark, and gives no position twice",
                 shard,
                 at);

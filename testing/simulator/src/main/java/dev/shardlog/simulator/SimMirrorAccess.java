@@ -6,7 +6,7 @@ import dev.shardlog.testkit.SimNode;
 import java.util.List;
 
 /** Every description leads to the one other bucket, and has no keys to hide. */
-record SimMirrorAccess(SimNode node, SimBucket bucket) implements MirrorAccess {
+record SimMirrorAccess(SimNode node, SimBucket bucket, String root) implements MirrorAccess {
     @Override
     public Place placeOf(byte[] description) {
         return new Place("other", List.of("other"));
@@ -15,6 +15,11 @@ record SimMirrorAccess(SimNode node, SimBucket bucket) implements MirrorAccess {
     @Override
     public Folder open(byte[] description, String folder) {
         return new Folder(bucket.view(node, folder + "/"), () -> {});
+    }
+
+    @Override
+    public Folder openClusters(byte[] description) {
+        return new Folder(bucket.view(node, root), () -> {});
     }
 
     @Override

@@ -28,6 +28,7 @@ import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.log.LogTuning;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
@@ -164,6 +165,7 @@ public final class SimRoles {
                     mirrors,
                     service::copyIn,
                     Snapshot::objectsOf,
+                    SnapshotCheck::unsound,
                     ARCHIVE);
             service.reportThrough(new MirrorKeeper(mirroring, presence)::describe);
         }

@@ -9,6 +9,7 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
 import dev.shardlog.objectlog.catalog.CopyAudit;
@@ -106,7 +107,8 @@ class FollowedMoveTest {
                             mover.metadata(),
                             backend -> old.view(mover.node()),
                             backend -> fresh.view(mover.node()),
-                            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys),
+                            new BucketMove.Formats(
+                                    BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys, SnapshotCheck::unsoundIn),
                             false)
                     .run();
             while (attempt < 2 && !moved.isDone()) {

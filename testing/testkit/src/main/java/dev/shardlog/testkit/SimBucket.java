@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,11 @@ public final class SimBucket {
     private Speed speed = Speed.LOCAL;
     private @Nullable String lifecycleRule;
     private final Set<String> blind = new HashSet<>();
+    private @Nullable String silentRule;
+    private int endpoints = 1;
+    private Predicate<String> mayBeReplaced = key -> false;
+    private final Set<Integer> downEndpoints = new HashSet<>();
+    private Predicate<Call> isMisread = call -> false;
     private double errors;
     private double chaos;
     private int pageSize = 1000;
@@ -172,6 +178,23 @@ public final class SimBucket {
         lifecycleRule = rule;
     }
 
+    /** The same for a rule that no answer about an object names, so that a client knows it only once it has asked. */
+    public void setSilentRule(@Nullable String rule) {
+        silentRule = rule;
+    }
+
+    /** Gives the store several endpoints, of which these refuse every request. */
+    public void setEndpoints(int count, Set<Integer> down) {
+        endpoints = count;
+        downEndpoints.clear();
+        downEndpoints.addAll(down);
+    }
+
+    /** Flips the middle bit in the answers to these gets of whole objects. What is stored stays sound. */
+    public void setMisreads(Predicate<Call> matches) {
+        isMisread = matches;
+    }
+
     public void setPageSize(int keys) {
         pageSize = keys;
     }
@@ -209,6 +232,11 @@ public final class SimBucket {
     public void replace(String key, byte[] damaged) {
         objects.put(key, damaged);
         damagedKeys.add(key);
+    }
+
+    /** Lets these keys be put with other contents, as when a faulty copy is mended. */
+    public void allowReplacing(Predicate<String> keys) {
+        mayBeReplaced = keys;
     }
 
     /** Loses an object without a trace. */
@@ -319,6 +347,8 @@ public final class SimBucket {
         private final SimNode node;
         private final String root;
         private final PutPatience patience;
+        private final Set<Integer> barred = new HashSet<>();
+        private @Nullable String learntRule;
 
         View(SimNode node, String root) {
             this.node = node;
@@ -328,7 +358,36 @@ public final class SimBucket {
 
         @Override
         public Optional<String> expiry() {
-            return Optional.ofNullable(lifecycleRule);
+            return Optional.ofNullable(lifecycleRule == null ? learntRule : lifecycleRule);
+        }
+
+        @Override
+        public CompletableFuture<Done> learnRules() {
+            learntRule = silentRule;
+            return Done.now();
+        }
+
+        @Override
+        public List<Endpoint> endpoints() {
+            return endpoints == 1
+                    ? Bucket.super.endpoints()
+                    : IntStream.range(0, endpoints).mapToObj(this::endpoint).toList();
+        }
+
+        private Endpoint endpoint(int number) {
+            View alone = new View(node, root);
+            IntStream.range(0, endpoints).filter(other -> other != number).forEach(alone.barred::add);
+            return new Endpoint("endpoint " + number, alone, used -> {
+                var _ = used ? barred.remove(number) : barred.add(number);
+            });
+        }
+
+        /** As the real client does, it takes a barred endpoint only if all are. */
+        private boolean hasNoWay() {
+            return !downEndpoints.isEmpty()
+                    && IntStream.range(0, endpoints)
+                            .filter(number -> barred.size() == endpoints || !barred.contains(number))
+                            .allMatch(downEndpoints::contains);
         }
 
         @Override
@@ -363,7 +422,10 @@ public final class SimBucket {
                                 && mostListingLag.isPositive()) {
                             listedFromNs.put(root + key, drawListingTimeNs());
                         }
-                        if (!damagedKeys.remove(root + key) && earlier != null && !Arrays.equals(earlier, contents)) {
+                        if (!damagedKeys.remove(root + key)
+                                && earlier != null
+                                && !mayBeReplaced.test(key)
+                                && !Arrays.equals(earlier, contents)) {
                             world.fail(node.name(), new IllegalStateException(key + " was put with two contents"));
                         }
                         return Done.DONE;
@@ -372,7 +434,15 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String key) {
-            return get(key, 0, Integer.MAX_VALUE);
+            return get(key, 0, Integer.MAX_VALUE)
+                    .thenApply(found -> found.map(bytes -> {
+                        if (!isMisread.test(new Call(node.name(), Verb.GET, key, bytes.length))) {
+                            return bytes;
+                        }
+                        byte[] wrong = bytes.clone();
+                        wrong[wrong.length / 2] ^= 1;
+                        return wrong;
+                    }));
         }
 
         @Override
@@ -439,7 +509,7 @@ public final class SimBucket {
                     timeout, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
             RandomGenerator random = world.random();
             long totalNs = (long) ((latency.drawMs(random) + speed.extraMsPerMib() * bytes / (1 << 20)) * 1e6);
-            boolean refused = refuses(call);
+            boolean refused = refuses(call) || hasNoWay();
             if (refused || happens(chaos)) {
                 node.schedule(Duration.ofNanos(totalNs), () -> {
                     timer.cancel();

@@ -1,23 +1,31 @@
 package dev.shardlog.objectlog.catalog;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.ReadBack;
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.Watermark.Span;
+import dev.shardlog.objectlog.format.Extents.Extent;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.format.RunSalvage;
+import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.objectlog.format.TableRepair;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,36 +33,43 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the copy of a {@linkplain BucketFreeze frozen} bucket with the chains, since the listings that it was made from may lack anything.
+ * A block counts only if its checksum passes there.
  *
  * <p>It also stores how far the copy has each open segment. A fenced service may yet upload to the old bucket, and tell the metadata
  * so before it learns of its fence. A sealer must not wait for that object.
  */
 public final class CopyAudit {
     private static final Logger LOG = LoggerFactory.getLogger(CopyAudit.class);
-    private static final int CALLS_AT_ONCE = 32;
+    private static final int CALLS_AT_ONCE = 8;
 
+    private final ReadBack readBack;
     private final BucketQueue copy;
     private final Registry registry;
     private final Map<SegmentId, Registry.Linked> segments = new TreeMap<>();
     private final Map<SegmentId, List<Span>> found = new TreeMap<>();
 
-    private CopyAudit(Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
-        this.copy = new BucketQueue(loop, copy, CALLS_AT_ONCE);
+    private CopyAudit(ReadBack readBack, Registry registry, List<Registry.Linked> needed) {
+        this.readBack = readBack;
+        this.copy = new BucketQueue(readBack.loop(), readBack.bucket(), CALLS_AT_ONCE);
         this.registry = registry;
         needed.forEach(segment -> segments.put(segment.id(), segment));
     }
 
-    /** Gives those of the segments that the copy does not hold whole, each with words for what it lacks. */
+    /**
+     * Gives those of the segments that the copy does not hold whole, each with words for what it lacks. It rejects the damaged objects.
+     *
+     * @param mayStore fails if the copy has been taken into use meanwhile
+     */
     public static CompletableFuture<Map<SegmentId, String>> run(
-            Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
-        CopyAudit audit = new CopyAudit(loop, copy, registry, needed);
+            ReadBack copy, Registry registry, List<Registry.Linked> needed, Supplier<CompletableFuture<?>> mayStore) {
+        CopyAudit audit = new CopyAudit(copy, registry, needed);
         return audit.readTables(Keys.PACKS)
                 .thenCompose(done -> audit.readTables(Keys.LOG))
                 .thenCompose(done -> needed.stream().anyMatch(segment -> incarnationOf(segment) == Keys.SPARE)
                         ? audit.readTables(Keys.SPARES)
                         : Done.now())
                 .thenCompose(done -> registry.vouched())
-                .thenCompose(audit::judge);
+                .thenCompose(vouched -> mayStore.get().thenCompose(allowed -> audit.judge(vouched)));
     }
 
     private CompletableFuture<Done> readTables(String folder) {
@@ -73,22 +88,63 @@ public final class CopyAudit {
         });
     }
 
+    /** Of an object that has passed before, the table is enough. */
     private CompletableFuture<Done> readTable(String key) {
-        return Table.fetch(copy, key, 0).handle((table, error) -> {
+        ReadBack.Piece object = new ReadBack.Piece(Set.of(key), 0);
+        CompletableFuture<?> read = readBack.hasPassed(object)
+                ? Table.fetch(copy, key, 0)
+                        .thenAccept(table -> table.ifPresent(sound ->
+                                sound.runs().forEach(run -> note(key, run.segment(), run.offset(), run.next()))))
+                : readBack.get(key).thenAccept(found -> {
+                    if (found.isPresent() && noteSoundBlocks(key, found.get())) {
+                        readBack.pass(object);
+                    } else {
+                        readBack.reject(key);
+                    }
+                });
+        return read.handle((done, error) -> {
             if (error != null) {
                 LOG.warn("cannot read {}: {}", key, Failure.of(error).getMessage());
-            } else {
-                table.ifPresent(sound -> sound.runs().forEach(run -> note(key, run)));
             }
             return Done.DONE;
         });
     }
 
-    private void note(String key, Table.Run run) {
-        Registry.Linked segment = segments.get(run.segment());
+    /** Gives whether the object is sound throughout. */
+    private boolean noteSoundBlocks(String key, byte[] contents) {
+        try {
+            return noteSoundBlocks(key, Table.parse(contents, 0), contents);
+        } catch (Failure damage) {
+            TableRepair.of(0, contents).ifPresent(table -> noteSoundBlocks(key, table, contents));
+            return false;
+        }
+    }
+
+    private boolean noteSoundBlocks(String key, Table table, byte[] contents) {
+        StoredObject object = new StoredObject(key, table);
+        boolean isSound = true;
+        int at = table.bytes();
+        for (Table.Run run : table.runs()) {
+            byte[] bytes = Arrays.copyOfRange(
+                    contents, Math.min(at, contents.length), Math.min(at + run.bytes(), contents.length));
+            Extent extent = new Extent(run.offset(), run.next(), object, at, run.bytes(), false);
+            List<Block> sound =
+                    RunSalvage.of(run.segment(), extent, bytes, Map.of()).sound();
+            if (Block.sizeOf(sound) == run.bytes()) {
+                note(key, run.segment(), run.offset(), run.next());
+            } else {
+                isSound = false;
+                sound.forEach(block -> note(key, run.segment(), block.offset(), block.nextOffset()));
+            }
+            at += run.bytes();
+        }
+        return isSound;
+    }
+
+    private void note(String key, SegmentId id, long offset, long next) {
+        Registry.Linked segment = segments.get(id);
         if (segment != null && isOf(key, incarnationOf(segment))) {
-            found.computeIfAbsent(run.segment(), first -> new ArrayList<>())
-                    .add(new Span(run.segment(), run.offset(), run.next()));
+            found.computeIfAbsent(id, first -> new ArrayList<>()).add(new Span(id, offset, next));
         }
     }
 

@@ -2,8 +2,10 @@ package dev.shardlog.objectlog.spare;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.loglet.LogCopy;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.loglet.SegmentId;
@@ -15,6 +17,7 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,8 +26,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The log in a mirror. Its packs are spare packs, so a promoted cluster reads and cleans them up as its own. */
 public final class MirrorPacks implements LogCopy {
@@ -32,8 +38,11 @@ public final class MirrorPacks implements LogCopy {
     private static final int SPARE_PACKS = 8;
 
     private static final int LARGE_PACKS_IN_ONE = 32;
+    private static final int SCRUB_LOOKS = 2;
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorPacks.class);
 
     private final Loop loop;
+    private final Bucket mirror;
     private final SpareStore store;
 
     /** By shard, how many offsets of each segment have been read back. */
@@ -49,12 +58,38 @@ public final class MirrorPacks implements LogCopy {
     /** @param context with the mirror for its bucket */
     public MirrorPacks(ServiceContext context) {
         this.loop = context.loop();
+        this.mirror = context.bucket();
         this.store = new SpareStore(context, pack -> Done.now());
     }
 
-    /** By a listing, how many offsets a reader would find of each segment of a shard. */
-    public static CompletableFuture<Map<SegmentId, Long>> listedIn(Bucket mirror, int shard) {
-        return SpareStore.list(mirror, shard).thenApply(MirrorPacks::lengthsOf);
+    /**
+     * Reads a shard's packs back, and raises {@code sound} to how many offsets a reader would get of each wanted segment.
+     *
+     * @param sound what has passed already
+     */
+    public static CompletableFuture<?> verify(
+            ReadBack copy, int shard, Map<SegmentId, Long> wanted, Map<SegmentId, Long> sound) {
+        return SpareStore.list(copy.bucket(), shard)
+                .thenCompose(listed -> inTurn(
+                        wanted.keySet(),
+                        id -> PackReach.soundLength(
+                                        copy.loop(),
+                                        listed.getOrDefault(id, List.of()),
+                                        sound.getOrDefault(id, 0L),
+                                        wanted.getOrDefault(id, 0L),
+                                        each -> copy.get(each.pack().key())
+                                                .thenApply(found -> SpareStore.readableUntil(each.pack(), found)))
+                                .thenAccept(length -> sound.put(id, length)),
+                        copy.loop()));
+    }
+
+    private static CompletableFuture<?> inTurn(
+            Collection<SegmentId> segments, Function<SegmentId, CompletableFuture<?>> step, Loop loop) {
+        CompletableFuture<?> all = Done.now();
+        for (SegmentId id : List.copyOf(segments)) {
+            all = all.thenComposeAsync(before -> step.apply(id), loop);
+        }
+        return all;
     }
 
     private static Map<SegmentId, Long> lengthsOf(Map<SegmentId, List<Sized>> packs) {
@@ -108,11 +143,55 @@ public final class MirrorPacks implements LogCopy {
                     return Futures.all(parts.stream()
                             .map(Part::id)
                             .filter(id -> reach.getOrDefault(id, 0L) > lengthOf(id))
-                            .map(id -> store.checkedLength(listed.getOrDefault(id, List.of()))
+                            .map(id -> soundLength(
+                                            listed.getOrDefault(id, List.of()),
+                                            lengthOf(id),
+                                            Long.MAX_VALUE,
+                                            new ReadBack(loop, mirror))
                                     .thenAccept(length -> assume(id, length)))
                             .toList());
                 })
                 .thenRun(() -> adopted.add(shard));
+    }
+
+    private CompletableFuture<Long> soundLength(List<Sized> packs, long from, long limit, ReadBack copy) {
+        return PackReach.soundLength(
+                loop, packs, from, limit, each -> stopped ? failedFuture(noLongerKept()) : store.readBack(each, copy));
+    }
+
+    private static Failure noLongerKept() {
+        return Failure.conflict("this service no longer keeps the mirror");
+    }
+
+    @Override
+    public CompletableFuture<?> scrub(int shard, Runnable onDamage) {
+        ReadBack copy = ReadBack.scrubbing(loop, mirror);
+        return store.list(shard)
+                .thenCompose(listed -> inTurn(
+                        lengthsIn(shard).keySet(),
+                        id -> scrub(id, listed.getOrDefault(id, List.of()), 0, copy, SCRUB_LOOKS)
+                                .thenAccept(isDamaged -> {
+                                    if (isDamaged) {
+                                        onDamage.run();
+                                    }
+                                }),
+                        loop));
+    }
+
+    /** What is not listed is left to {@link #tidy}. A pack may have been misread or joined, so it looks again before it gives one up. */
+    private CompletableFuture<Boolean> scrub(SegmentId id, List<Sized> packs, long from, ReadBack copy, int looks) {
+        long expected = Math.min(lengthOf(id), lengthsOf(Map.of(id, packs)).getOrDefault(id, 0L));
+        return soundLength(packs, from, expected, copy).thenCompose(sound -> {
+            if (sound >= Math.min(expected, lengthOf(id))) {
+                return completedFuture(false);
+            }
+            if (looks > 1) {
+                return store.list(id).thenCompose(now -> scrub(id, now, sound, copy, sound > from ? looks : looks - 1));
+            }
+            LOG.warn("the mirror's copy of segment {} is damaged at offset {}, and is made again", id, sound);
+            lengthsIn(id.shard()).put(id, sound);
+            return completedFuture(true);
+        });
     }
 
     /** Stores one pack after another. A chain of futures would grow with the backlog. */
@@ -124,7 +203,7 @@ public final class MirrorPacks implements LogCopy {
         if (left.isEmpty()) {
             packed.complete(Done.DONE);
         } else if (stopped) {
-            packed.completeExceptionally(Failure.conflict("this service no longer keeps the mirror"));
+            packed.completeExceptionally(noLongerKept());
         } else {
             Part part = left.getFirst();
             long from = lengthOf(part.id());

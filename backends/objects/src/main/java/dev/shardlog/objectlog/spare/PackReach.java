@@ -6,11 +6,17 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.objectlog.format.Keys.Pack;
 import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.objectlog.spare.SpareStore.Sized;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** How far the spare packs of one segment go. */
 final class PackReach {
@@ -47,6 +53,44 @@ final class PackReach {
                                 sound > last.pack().offset() ? Math.max(least, sound) : least,
                                 read)))
                 .orElseGet(() -> completedFuture(least));
+    }
+
+    /**
+     * How many offsets they hold, by reading each that a reader needs beyond {@code from}, up to {@code limit}.
+     *
+     * @param read gives the offset up to which a pack is sound
+     */
+    static CompletableFuture<Long> soundLength(
+            Loop loop, List<Sized> packs, long from, long limit, Function<Sized, CompletableFuture<Long>> read) {
+        CompletableFuture<Long> walked = new CompletableFuture<>();
+        new Runnable() {
+            private final Deque<Sized> ahead = packs.stream()
+                    .sorted(Comparator.comparingLong(one -> one.pack().offset()))
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            private final Queue<Sized> begun = new PriorityQueue<>(
+                    Comparator.comparingLong(one -> -one.pack().next()));
+            private long length = from;
+
+            @Override
+            public void run() {
+                while (!ahead.isEmpty() && ahead.getFirst().pack().offset() <= length) {
+                    begun.add(ahead.removeFirst());
+                }
+                Sized furthest = begun.poll();
+                if (length >= limit || furthest == null || furthest.pack().next() <= length) {
+                    walked.complete(length);
+                    return;
+                }
+                loop.when(
+                        read.apply(furthest),
+                        sound -> {
+                            length = Math.max(length, sound);
+                            run();
+                        },
+                        walked::completeExceptionally);
+            }
+        }.run();
+        return walked;
     }
 
     /** The offset of the first block that a pack lacks or has damaged, or else its end. */

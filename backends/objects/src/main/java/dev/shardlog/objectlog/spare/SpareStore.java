@@ -3,6 +3,7 @@ package dev.shardlog.objectlog.spare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.loglet.SegmentId;
@@ -109,7 +110,7 @@ final class SpareStore {
     /** Reads a pack back, and fails unless it has every block that its key names. */
     CompletableFuture<Done> check(Sized stored) {
         Keys.Pack pack = stored.pack();
-        return inspect(stored, found -> {
+        return inspect(stored, store::get, found -> {
             byte[] contents = found.orElseThrow(() -> Failure.unknown(pack.key() + " is absent"));
             if (PackReach.soundUntil(pack, Table.parse(contents, 0), contents) != pack.next()) {
                 throw Failure.unknown(pack.key() + " is damaged");
@@ -131,12 +132,18 @@ final class SpareStore {
 
     /** The offset up to which a reader gets a pack's blocks. It fails if the bucket does not answer. */
     CompletableFuture<Long> readableUntil(Sized stored) {
-        Keys.Pack pack = stored.pack();
-        return inspect(
-                stored,
-                found -> found.flatMap(
-                                contents -> tableOf(contents).map(table -> PackReach.soundUntil(pack, table, contents)))
-                        .orElse(pack.offset()));
+        return inspect(stored, store::get, found -> readableUntil(stored.pack(), found));
+    }
+
+    /** The same for a copy, where a pack that the store does not serve has nothing. */
+    CompletableFuture<Long> readBack(Sized stored, ReadBack copy) {
+        return inspect(stored, copy::get, found -> readableUntil(stored.pack(), found))
+                .thenCompose(sound -> copy.rest(stored.bytes()).thenApply(rested -> sound));
+    }
+
+    static long readableUntil(Keys.Pack pack, Optional<byte[]> found) {
+        return found.flatMap(contents -> tableOf(contents).map(table -> PackReach.soundUntil(pack, table, contents)))
+                .orElse(pack.offset());
     }
 
     private static Optional<Table> tableOf(byte[] contents) {
@@ -151,10 +158,13 @@ final class SpareStore {
         return store.get(pack.key(), 0, 1).thenApply(Optional::isPresent);
     }
 
-    private <T> CompletableFuture<T> inspect(Sized stored, Function<Optional<byte[]>, T> judge) {
+    private <T> CompletableFuture<T> inspect(
+            Sized stored,
+            Function<String, CompletableFuture<Optional<byte[]>>> get,
+            Function<Optional<byte[]>, T> judge) {
         return admission
                 .take(stored.bytes())
-                .thenCompose(admitted -> store.get(stored.pack().key())
+                .thenCompose(admitted -> get.apply(stored.pack().key())
                         .thenCompose(found -> context.copy(
                                 found.map(contents -> contents.length).orElse(0), () -> judge.apply(found)))
                         .whenComplete((done, error) -> admitted.release()));

@@ -2,6 +2,7 @@ package dev.shardlog.archive.mirror;
 
 import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
@@ -29,6 +30,7 @@ public record MirrorContext(
         MirrorAccess access,
         Function<Bucket, LogCopy> logCopies,
         Manifests manifests,
+        ReadBack.SnapshotVerifier verifier,
         ArchiveTuning tuning) {
     /** Knows how snapshots are laid out. */
     public interface Manifests {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketCopy;
+import dev.shardlog.bucket.SecondBucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -49,7 +50,13 @@ public final class MirrorKeeper {
      *
      * @param packer stores packs for another service's run
      */
-    private record Opened(long since, Mirror mirror, byte[] description, MirrorAccess.Folder folder, LogCopy packer) {}
+    private record Opened(
+            long since,
+            Mirror mirror,
+            byte[] description,
+            MirrorAccess.Folder folder,
+            LogCopy packer,
+            MirrorWatch watch) {}
 
     private final MirrorContext context;
     private final Loop loop;
@@ -88,22 +95,41 @@ public final class MirrorKeeper {
         }
         Optional<String> problem =
                 Optional.of(trouble).filter(words -> !words.isEmpty() && loop.hasElapsed(troubleSinceNs, PATIENCE));
+        Optional<String> fault =
+                Optional.ofNullable(opened).flatMap(bucket -> bucket.watch().fault());
         return condition.with(
                 figures,
-                problem.map(words -> "the mirror waits: " + words).stream().toList());
+                fault
+                        .map(words -> "the mirror's bucket is unfit: " + words)
+                        .or(() -> problem.map(words -> "the mirror waits: " + words))
+                        .stream()
+                        .toList());
     }
 
     /** The same bucket is taken up where it was left, unless it has been promoted. Its fence may have been deleted since. */
     private CompletableFuture<Mirror.Tried> tryOut(byte[] description) {
         MirrorAccess.Place place = access.placeOf(description);
-        return metadata.sync()
+        return in(
+                        access.openClusters(description),
+                        clusters -> MirrorWatch.isOwnBucket(context, clusters, presence.name()))
+                .thenCompose(isOwn -> {
+                    if (isOwn) {
+                        throw MirrorAccess.ownBucket();
+                    }
+                    return metadata.sync();
+                })
                 .thenCompose(state -> Mirror.lastOf(state)
                         .filter(last -> !MirrorProgress.of(state).promoted())
                         .filter(last -> !Collections.disjoint(last.addresses(), place.addresses()))
-                        .map(last -> in(description, last.folder(), folder -> new MirrorMarks(loop, folder).isFenced())
+                        .map(last -> in(
+                                        description,
+                                        last.folder(),
+                                        folder -> SecondBucket.atAnyEndpoint(
+                                                loop, folder, new MirrorMarks(loop, folder)::isPromoted))
                                 .thenApply(fenced -> fenced ? newFolder() : last.folder()))
                         .orElseGet(() -> completedFuture(newFolder())))
                 .thenCompose(name -> in(description, name, this::prove)
+                        .thenCompose(fit -> enter(description, name))
                         .thenApply(fit -> new Mirror.Tried(
                                 new Mirror(name, place.bucket(), place.addresses()), access.seal(description))))
                 .exceptionally(error -> {
@@ -136,7 +162,18 @@ public final class MirrorKeeper {
     }
 
     private <T> CompletableFuture<T> in(byte[] description, String name, Function<Bucket, CompletableFuture<T>> work) {
-        MirrorAccess.Folder folder = access.open(description, name);
+        return in(access.open(description, name), work);
+    }
+
+    private CompletableFuture<Done> enter(byte[] description, String name) {
+        return in(
+                description,
+                MirrorMarks.DIRECTORY,
+                directory -> SecondBucket.atAnyEndpoint(loop, directory, () -> MirrorMarks.enter(directory, name)));
+    }
+
+    private static <T> CompletableFuture<T> in(
+            MirrorAccess.Folder folder, Function<Bucket, CompletableFuture<T>> work) {
         return work.apply(folder.bucket())
                 .whenComplete((result, error) -> folder.close().run());
     }
@@ -169,6 +206,7 @@ public final class MirrorKeeper {
 
     private void close(Opened old) {
         stopRun();
+        old.watch().stop();
         old.folder().close().run();
         opened = null;
     }
@@ -196,6 +234,9 @@ public final class MirrorKeeper {
         if (progress.promoted() || progress.claim().run() != runId) {
             stopRun();
         }
+        if (opened == null && MirrorWatch.isLookout(state, presence.name())) {
+            var _ = open(state);
+        }
         if (progress.promoted()) {
             trouble = "";
             return null;
@@ -203,6 +244,7 @@ public final class MirrorKeeper {
         if (run == null) {
             return isTurn(state, progress.claim()) ? claim(state, progress) : null;
         }
+        requireNonNull(opened).watch().requireSecondBucket();
         byte[] sealed = Mirror.access(state);
         return access.isCurrent(sealed)
                 ? run.nextStep(state, progress)
@@ -235,12 +277,8 @@ public final class MirrorKeeper {
         MirrorRun next = new MirrorRun(context, worker, folder, bucket.since(), claimed.claim());
         return new MirrorMarks(loop, folder)
                 .takeOver(timeline, last)
-                .thenCompose(open -> prove(folder))
-                .thenCompose(fit -> in(
-                        bucket.description(),
-                        MirrorMarks.DIRECTORY,
-                        directory ->
-                                MirrorMarks.enter(directory, bucket.mirror().folder())))
+                .thenCompose(open -> bucket.watch().test())
+                .thenCompose(fit -> enter(bucket.description(), bucket.mirror().folder()))
                 .thenCompose(entered -> metadata.commit(claimed.replacing(state)))
                 .thenCompose(committed -> next.resume(progress))
                 .thenRun(() -> run = next);
@@ -250,15 +288,14 @@ public final class MirrorKeeper {
         if (opened == null) {
             Mirror mirror = Mirror.of(state).orElseThrow();
             byte[] description = access.unseal(Mirror.access(state));
-            // The cluster may have moved into that bucket since.
-            var _ = access.placeOf(description);
             MirrorAccess.Folder folder = access.open(description, mirror.folder());
             opened = new Opened(
                     Mirror.since(state),
                     mirror,
                     description,
                     folder,
-                    context.logCopies().apply(folder.bucket()));
+                    context.logCopies().apply(folder.bucket()),
+                    new MirrorWatch(context, presence.name(), Mirror.since(state), description, folder.bucket()));
         }
         return opened;
     }
@@ -274,8 +311,11 @@ public final class MirrorKeeper {
                 || !(isPromoted || failure.label().equals(MirrorMarks.LOST))) {
             return Done.now();
         }
-        LOG.warn("the mirror in bucket {} cannot go on: {}", opened.mirror().bucket(), trouble);
         MirrorProgress progress = MirrorProgress.of(state);
+        if (!isPromoted && run == null && progress.wholeAsOfMicros() == 0) {
+            return Done.now();
+        }
+        LOG.warn("the mirror in bucket {} cannot go on: {}", opened.mirror().bucket(), trouble);
         // A run that has lost its bucket's marks must not go on before the lag says so.
         return metadata.commit((isPromoted ? progress.fenced() : progress.noLongerWhole()).replacing(state))
                 .thenRun(this::stopRun)

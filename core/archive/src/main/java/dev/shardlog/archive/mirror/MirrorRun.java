@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The work of the keeper that holds the claim. A round takes a {@link LogCut}, copies the log up to it, stores the mark, and commits
- * its date. Only then is anything deleted. Snapshots are copied meanwhile.
+ * its date. Only then is anything deleted. Snapshots are copied meanwhile, and a scrub reads all back again and again.
  */
 final class MirrorRun {
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -66,6 +66,9 @@ final class MirrorRun {
     private @Nullable Pending counted;
     private CompletableFuture<?> following = Done.now();
     private CompletableFuture<?> tidying = Done.now();
+    private CompletableFuture<?> scrubbingLog = Done.now();
+    private CompletableFuture<?> scrubbingSnapshots = Done.now();
+    private int nextScrubbed;
     private List<String> doomed = List.of();
     private Optional<String> snapshotTrouble = Optional.empty();
     private boolean hasLostAny;
@@ -87,7 +90,7 @@ final class MirrorRun {
         this.marks = new MirrorMarks(loop, mirror);
         this.log = context.logCopies().apply(mirror);
         this.crew = new PackCrew(context, log, claim.node(), since);
-        this.snapshots = new MirroredSnapshots(context, mirror);
+        this.snapshots = new MirroredSnapshots(context, worker, mirror);
         this.roundDueNs = loop.nowNs();
         this.sweptNs = loop.nowNs();
         this.tidiedNs = loop.nowNs();
@@ -142,6 +145,7 @@ final class MirrorRun {
         }
         followSnapshots(state);
         tidyLog(state);
+        scrub(state);
         if (pending != null) {
             return store(pending, state, progress);
         }
@@ -291,7 +295,10 @@ final class MirrorRun {
             return;
         }
         CompletableFuture<?> work;
-        if (loop.hasElapsed(sweptNs, tidyPeriod(state))) {
+        if (snapshots.hasDamage()) {
+            hasLostAny |= snapshots.forgetDamage();
+            work = Done.now();
+        } else if (loop.hasElapsed(sweptNs, tidyPeriod(state))) {
             sweptNs = loop.nowNs();
             work = snapshots.sweep().thenAccept(swept -> {
                 doomed = swept.doomed();
@@ -331,6 +338,21 @@ final class MirrorRun {
                     return delete(tidied.needless());
                 });
         loop.detach(tidying);
+    }
+
+    /** The log and the snapshots each rest for a period in every pass. A bucket that does not answer shows in the lag. */
+    private void scrub(ClusterState state) {
+        if (scrubbingLog.isDone()) {
+            int shard = nextScrubbed;
+            nextScrubbed = (shard + 1) % state.shards().size();
+            scrubbingLog = loop.sleep(tidyPeriod(state).dividedBy(state.shards().size()))
+                    .thenCompose(rested -> log.scrub(shard, () -> hasLostAny = true));
+            loop.detach(scrubbingLog);
+        }
+        if (scrubbingSnapshots.isDone()) {
+            scrubbingSnapshots = loop.sleep(tidyPeriod(state)).thenCompose(rested -> snapshots.scrub());
+            loop.detach(scrubbingSnapshots);
+        }
     }
 
     /** The keys were listed before this looks for the fence, so none is a promoted cluster's. */

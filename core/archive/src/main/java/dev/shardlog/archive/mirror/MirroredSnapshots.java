@@ -2,9 +2,11 @@ package dev.shardlog.archive.mirror;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketCopy;
+import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
@@ -17,8 +19,11 @@ import dev.shardlog.log.Chain;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.HeapPlan;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +38,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the snapshots and bases beside the log, so that a large one delays no mark. A mark names each partition's latest snapshot
- * that is whole in the mirror.
+ * that is whole in the mirror, which it is once its files' checksums have passed there.
  *
  * <p>An object that a later state no longer names is never named again. So it is <i>doomed</i> once no whole snapshot has it either, and
  * may be deleted after the next mark.
@@ -44,6 +51,13 @@ import java.util.stream.Stream;
 final class MirroredSnapshots {
     /** Each has a pack of 8 MiB in hand twice. */
     private static final int COPIES_AT_ONCE = Math.clamp(HeapPlan.OF_THIS_PROCESS.objectBytes() / (64 << 20), 1, 4);
+
+    private static final int COPY_ATTEMPTS = 3;
+
+    /** For a snapshot that is damaged in the cluster's own bucket, until an indexer has replaced it. */
+    private static final Duration REST_AFTER_DAMAGE = Duration.ofSeconds(20);
+
+    private static final Logger LOG = LoggerFactory.getLogger(MirroredSnapshots.class);
 
     /** @param currentMillis the elapsed time at which it was last its partition's snapshot */
     private record Pointer(Stored stored, String manifest, long currentMillis) {}
@@ -58,12 +72,20 @@ final class MirroredSnapshots {
 
     private final MirrorContext context;
     private final Bucket mirror;
+    private final Worker worker;
     private final BucketCopy copy;
+    private final ReadBack readBack;
 
     /** By manifest. */
     private final Map<String, Set<String>> objects = new HashMap<>();
 
-    /** The manifests of which every object is stored. */
+    /** By manifest, when its copy last failed its checksums. */
+    private final Map<String, Long> failedNs = new HashMap<>();
+
+    /** What a scrub has found, until {@link #forgetDamage}. */
+    private final Set<String> damaged = new TreeSet<>();
+
+    /** The manifests of which every object is stored, and has passed. */
     private final Set<String> whole = new HashSet<>();
 
     private final Set<String> stored = new HashSet<>();
@@ -74,8 +96,10 @@ final class MirroredSnapshots {
 
     private boolean stopped;
 
-    MirroredSnapshots(MirrorContext context, Bucket mirror) {
+    MirroredSnapshots(MirrorContext context, Worker worker, Bucket mirror) {
         this.context = context;
+        this.worker = worker;
+        this.readBack = new ReadBack(context.loop(), mirror);
         this.mirror = mirror;
         this.copy = new BucketCopy(context.loop(), context.source(), mirror, COPIES_AT_ONCE);
     }
@@ -95,6 +119,7 @@ final class MirroredSnapshots {
                         manifest -> read(manifest, mirror)
                                 .thenAccept(found -> found.ifPresent(keys -> {
                                     stored.addAll(keys);
+                                    readBack.assume(keys);
                                     whole.add(manifest);
                                 })))
                 .thenRun(() -> notePointers(marked));
@@ -116,6 +141,7 @@ final class MirroredSnapshots {
         pointers.values().forEach(pointer -> kept.add(pointer.manifest()));
         objects.keySet().retainAll(kept);
         whole.retainAll(kept);
+        failedNs.keySet().retainAll(kept);
         return inTurn(
                 manifestsOf(state).stream()
                         .filter(manifest -> !whole.contains(manifest))
@@ -134,14 +160,71 @@ final class MirroredSnapshots {
                 });
     }
 
+    /** An object that the mirror has is replaced only if it fails there. */
     private CompletableFuture<Done> copy(String manifest, Set<String> keys) {
-        return copy.copyEach(keys.stream().filter(key -> !stored.contains(key)).toList(), stored::add)
-                .thenApply(done -> {
-                    if (stored.containsAll(keys)) {
-                        whole.add(manifest);
-                    }
-                    return Done.DONE;
-                });
+        Long atNs = failedNs.get(manifest);
+        return atNs != null && !context.loop().hasElapsed(atNs, REST_AFTER_DAMAGE)
+                ? failedFuture(failsItsChecksums(manifest))
+                : copy.copyMissing(keys.stream()
+                                .filter(key -> !stored.contains(key))
+                                .toList())
+                        .thenCompose(done -> mend(manifest, keys, new HashMap<>()));
+    }
+
+    /** @param copies how often each key has been copied in this turn */
+    private CompletableFuture<Done> mend(String manifest, Set<String> keys, Map<String, Integer> copies) {
+        return context.verifier().unsound(manifest, readBack, worker).thenCompose(unsound -> {
+            if (unsound.isEmpty()) {
+                stored.addAll(keys);
+                whole.add(manifest);
+                return Done.now();
+            }
+            if (stopped) {
+                return Done.now();
+            }
+            unsound.forEach(key -> copies.merge(key, 1, Integer::sum));
+            if (Collections.max(copies.values()) > COPY_ATTEMPTS) {
+                failedNs.put(manifest, context.loop().nowNs());
+                throw failsItsChecksums(manifest);
+            }
+            readBack.forget(unsound);
+            Set<String> copied = new HashSet<>();
+            return copy.copyEach(List.copyOf(unsound), copied::add)
+                    .thenCompose(done -> copied.containsAll(unsound) ? mend(manifest, keys, copies) : Done.now());
+        });
+    }
+
+    private static Failure failsItsChecksums(String manifest) {
+        return Failure.retryable("every copy of " + manifest + " fails its checksums");
+    }
+
+    /** Slowly reads all back that is whole. It may run beside the other calls, since only {@link #forgetDamage} acts on it. */
+    CompletableFuture<?> scrub() {
+        ReadBack slow = ReadBack.scrubbing(context.loop(), mirror);
+        Function<String, CompletableFuture<Set<String>>> check = manifest -> whole.contains(manifest)
+                ? context.verifier().unsound(manifest, slow, worker)
+                : completedFuture(Set.of());
+        // The second look rules out a misread, and a snapshot that has been swept meanwhile.
+        return inTurn(
+                whole.stream().sorted().toList(),
+                manifest -> check.apply(manifest)
+                        .thenCompose(suspects -> suspects.isEmpty() ? completedFuture(suspects) : check.apply(manifest))
+                        .thenAccept(unsound -> {
+                            if (damaged.addAll(unsound)) {
+                                LOG.warn("the mirror's copy of {} is damaged, and is made again", manifest);
+                            }
+                        }));
+    }
+
+    boolean hasDamage() {
+        return !damaged.isEmpty();
+    }
+
+    /** Never call it during a {@link #follow}. Gives whether any of what a scrub has found still counted. */
+    boolean forgetDamage() {
+        List<String> keys = List.copyOf(damaged);
+        damaged.clear();
+        return forget(keys);
     }
 
     /** One that fails keeps no later one from its turn. */
@@ -238,14 +321,16 @@ final class MirroredSnapshots {
                 pointers.values().forEach(each -> named.addAll(objects.getOrDefault(each.manifest(), Set.of())));
                 listed.removeAll(named);
                 stored.retainAll(named);
+                readBack.retain(named);
                 whole.removeIf(manifest -> !named.contains(manifest));
                 return new Swept(List.copyOf(listed), hasLostAny);
             });
         });
     }
 
-    private boolean forget(List<String> unlisted) {
-        if (!stored.removeAll(Set.copyOf(unlisted))) {
+    private boolean forget(List<String> lost) {
+        readBack.forget(Set.copyOf(lost));
+        if (!stored.removeAll(Set.copyOf(lost))) {
             return false;
         }
         whole.removeIf(manifest -> !stored.containsAll(objects.getOrDefault(manifest, Set.of())));

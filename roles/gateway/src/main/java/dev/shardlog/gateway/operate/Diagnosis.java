@@ -13,6 +13,7 @@ import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.ServingNodes;
@@ -66,7 +67,8 @@ final class Diagnosis {
         Set<String> full = state.backends().keySet().stream()
                 .filter(backend -> room(backend).refusesWrites())
                 .collect(Collectors.toSet());
-        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard, full) || RecoveredNames.holdWrites(state));
+        List<Integer> unwritable = shardsWhere(
+                shard -> !takesWrites(shard, full) || RecoveredNames.holdWrites(state) || Mirror.isReplaced(state));
         List<Integer> unsearchable = shardsWhere(shard -> !answersQueries(shard));
         List<NodeView> nodes = nodes();
         Map<String, Integer> backends = new TreeMap<>();

@@ -43,6 +43,9 @@ final class MirrorHealth {
     static Optional<String> trouble(ClusterState state, MirrorView mirror) {
         String subject = "the mirror in bucket " + mirror.bucket();
         Long lagMillis = mirror.lagMillis();
+        if (Mirror.isReplaced(state)) {
+            return Optional.of(Mirror.REPLACED_WORDS);
+        }
         if (mirror.promoted()) {
             return Optional.of(subject + " has been promoted, and gets none of this cluster's writes any more."
                     + " Stop this cluster, or run 'mirror --to' or 'mirror --off'");

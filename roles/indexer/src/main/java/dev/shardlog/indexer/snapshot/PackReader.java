@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.zip.CRC32;
 
 /** Takes some of a snapshot's files out of their packs, a pack at a time, and checks each file on its way. */
@@ -33,7 +34,8 @@ public final class PackReader {
 
     private static final int PACKS_AT_ONCE = 4;
 
-    private final SnapshotObjects objects;
+    private final Function<String, CompletableFuture<byte[]>> packs;
+    private final MemoryQueue packRoom;
     private final Worker worker;
     private final Sink sink;
     private final Deque<SnapshotManifest.Entry> unread = new ArrayDeque<>();
@@ -43,7 +45,18 @@ public final class PackReader {
     private long readOfFile;
 
     public PackReader(SnapshotObjects objects, Worker worker, List<SnapshotManifest.Entry> files, Sink sink) {
-        this.objects = objects;
+        this(objects::get, objects.packRoom(), worker, files, sink);
+    }
+
+    /** @param packs gets a pack by its key */
+    PackReader(
+            Function<String, CompletableFuture<byte[]>> packs,
+            MemoryQueue packRoom,
+            Worker worker,
+            List<SnapshotManifest.Entry> files,
+            Sink sink) {
+        this.packs = packs;
+        this.packRoom = packRoom;
         this.worker = worker;
         this.sink = sink;
         files.stream()
@@ -96,9 +109,7 @@ public final class PackReader {
         Fetch asked = ahead.remove(key);
         CompletableFuture<Fetch> turn = asked != null
                 ? CompletableFuture.completedFuture(asked)
-                : objects.packRoom()
-                        .take(unread.getFirst().packBytes())
-                        .thenApply(room -> new Fetch(objects.get(key), room));
+                : packRoom.take(unread.getFirst().packBytes()).thenApply(room -> new Fetch(packs.apply(key), room));
         return turn.thenCompose(next -> {
             upcoming(atOnce).entrySet().stream()
                     .skip(1)
@@ -116,10 +127,9 @@ public final class PackReader {
     }
 
     private void fetchIfRoom(String key, int bytes) {
-        MemoryQueue.Grant room =
-                ahead.containsKey(key) ? null : objects.packRoom().tryTake(bytes);
+        MemoryQueue.Grant room = ahead.containsKey(key) ? null : packRoom.tryTake(bytes);
         if (room != null) {
-            ahead.put(key, new Fetch(objects.get(key), room));
+            ahead.put(key, new Fetch(packs.apply(key), room));
         }
     }
 

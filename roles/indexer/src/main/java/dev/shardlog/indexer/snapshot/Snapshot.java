@@ -66,11 +66,9 @@ public record Snapshot(
 
     /** The objects of every partition's snapshot and of every base, as far as this bucket has its manifest. It needs no listing. */
     public static CompletableFuture<List<String>> objectKeys(ClusterState state, Bucket bucket) {
-        Stream<String> current = state.values(PREFIX).values().stream()
-                .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
-                .filter(snapshot -> !snapshot.damaged || snapshot.unreadable)
-                .map(Snapshot::manifest);
-        return Futures.all(Stream.concat(current, Bases.of(state).all().stream().map(Base::manifest))
+        return Futures.all(Stream.concat(
+                                usableManifests(state),
+                                Bases.of(state).all().stream().map(Base::manifest))
                         .map(manifest -> keysOf(manifest, bucket))
                         .toList())
                 .thenApply(keys -> keys.stream()
@@ -78,6 +76,14 @@ public record Snapshot(
                         .distinct()
                         .sorted()
                         .toList());
+    }
+
+    /** Those of the partitions' snapshots that may be sound. */
+    static Stream<String> usableManifests(ClusterState state) {
+        return state.values(PREFIX).values().stream()
+                .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
+                .filter(snapshot -> !snapshot.damaged || snapshot.unreadable)
+                .map(Snapshot::manifest);
     }
 
     /** A manifest's key and those of its packs, without twins. Empty if the bucket lacks it, or it is damaged. */

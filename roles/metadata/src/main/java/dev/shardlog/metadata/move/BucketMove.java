@@ -7,6 +7,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketCopy;
 import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
+import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -28,6 +29,7 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Gates;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -48,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The metadata gets labels that no bucket has, so a node that starts or joins from then on uses neither.
  *   <li>Each earlier incarnation is fenced, in the metadata and in the old bucket.
- *   <li>The objects are copied, and the copy is compared with the chains. If it lacks anything, indexers commit what they have applied.
+ *   <li>The objects are copied, and the copy is read back and compared with the chains. If it lacks anything, indexers commit what they have applied.
  *   <li>Both buckets get {@link MoveMarks}, for a recovery that has nothing else.
  *   <li>The new bucket gets labels of its own, and one commit records them.
  * </ol>
@@ -66,6 +68,7 @@ public final class BucketMove {
 
     private static final int COPIES_AT_ONCE = 8;
     private static final int ATTEMPTS = 10;
+    private static final int SNAPSHOT_ATTEMPTS = 4;
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(30);
 
@@ -78,6 +81,11 @@ public final class BucketMove {
         default List<String> addresses() {
             return List.of();
         }
+
+        /** Whether the bucket has an entry for the mirror of this name. */
+        default CompletableFuture<Boolean> listsMirror(String name) {
+            return CompletableFuture.completedFuture(false);
+        }
     }
 
     /** Fences a backend's incarnations, and gives the keys of their objects that listings lack, in its folder. */
@@ -85,10 +93,13 @@ public final class BucketMove {
         CompletableFuture<List<String>> fence(Loop loop, Bucket folder, Registry registry, Set<Long> incarnations);
     }
 
-    /** Names the parts of these segments that a backend's new folder lacks. */
+    /** Names the parts of these segments that a backend's new folder lacks, and rejects its damaged objects. */
     public interface Auditor {
         CompletableFuture<Map<SegmentId, String>> audit(
-                Loop loop, Bucket folder, Registry registry, List<Registry.Linked> segments);
+                ReadBack folder,
+                Registry registry,
+                List<Registry.Linked> segments,
+                Supplier<CompletableFuture<?>> mayStore);
     }
 
     /** Gives the keys of the snapshots' objects. */
@@ -96,8 +107,13 @@ public final class BucketMove {
         CompletableFuture<List<String>> of(ClusterState state, Bucket folder);
     }
 
+    /** Gives keys of the snapshots' objects to copy again, and none only if all pass. */
+    public interface SnapshotAuditor {
+        CompletableFuture<Set<String>> unsoundIn(ClusterState state, ReadBack folder, Worker worker);
+    }
+
     /** The steps that need to know how objects are laid out. */
-    public record Formats(Fencer fencer, Auditor auditor, SnapshotKeys snapshotKeys) {}
+    public record Formats(Fencer fencer, Auditor auditor, SnapshotKeys snapshotKeys, SnapshotAuditor snapshotAuditor) {}
 
     /**
      * A label, as the metadata had it.
@@ -122,6 +138,10 @@ public final class BucketMove {
     private final Formats formats;
     private final boolean acceptsLoss;
     private @Nullable BucketCopy copy;
+
+    /** By backend. */
+    private final Map<String, ReadBack> readBacks = new TreeMap<>();
+
     /** As of the last audit. */
     private final Map<String, Set<SegmentId>> lackingByBackend = new TreeMap<>();
 
@@ -158,9 +178,9 @@ public final class BucketMove {
     /** Completes once the target is the cluster's bucket, which it may be already. */
     public CompletableFuture<Done> run() {
         return retry(metadata::sync)
-                .thenAccept(state -> {
+                .thenCompose(state -> {
                     requireFollowers(state);
-                    requireNotTheMirror(state);
+                    return requireNotTheMirror(state);
                 })
                 .thenCompose(done -> copy().tryTarget())
                 .thenCompose(done -> retry(() -> labelsIn(source)))
@@ -178,13 +198,24 @@ public final class BucketMove {
                 && labels.stream().noneMatch(label -> idIn(state, label.key()).startsWith(MOVING));
     }
 
-    private void requireNotTheMirror(ClusterState state) {
-        if (Mirror.of(state)
-                .filter(mirror -> !Collections.disjoint(mirror.addresses(), target.addresses()))
-                .isPresent()) {
-            throw Failure.conflict(
-                    "nothing was moved, because the new bucket holds the mirror; turn that off first, or move it");
-        }
+    /** A store that withholds the mirror's entry is left to the mirror's keeper, which compares the two buckets all the time. */
+    private CompletableFuture<?> requireNotTheMirror(ClusterState state) {
+        return Mirror.of(state)
+                .map(mirror -> Collections.disjoint(mirror.addresses(), target.addresses())
+                        ? retry(() -> target.listsMirror(mirror.folder())).exceptionally(error -> {
+                            if (Failure.of(error).isTransient()) {
+                                throw Failure.of(error);
+                            }
+                            return false;
+                        })
+                        : CompletableFuture.completedFuture(true))
+                .orElse(CompletableFuture.completedFuture(false))
+                .thenAccept(holdsIt -> {
+                    if (holdsIt) {
+                        throw Failure.conflict(
+                                "nothing was moved, because the new bucket holds the mirror; turn that off first, or move it");
+                    }
+                });
     }
 
     /** A node of an earlier level would stay on the old bucket. */
@@ -245,7 +276,8 @@ public final class BucketMove {
         return retry(() -> labelsIn(source).thenCompose(this::close))
                 .thenCompose(closed -> fence(closed)
                         .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed))
-                        .thenCompose(done -> mark(closed, isOneBucket))
+                        .thenCompose(done -> retry(() -> syncUnlessOvertaken(closed)))
+                        .thenCompose(state -> mark(closed, isOneBucket))
                         .thenCompose(done -> relabel(closed.labels(), closed.state(), isOneBucket))
                         .exceptionally(error -> {
                             throw closed.isOvertakenIn(metadata.state())
@@ -271,9 +303,41 @@ public final class BucketMove {
                         .thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
                 .thenCompose(copy()::copyAll)
                 .thenCompose(done -> copy().copyListed(BucketMove::isStillWritten))
+                .thenCompose(done -> mendSnapshots(
+                        closed, new ReadBack(loop, target.of(null)), loop.worker("read-back"), SNAPSHOT_ATTEMPTS))
                 .thenCompose(done -> complete(closed, ATTEMPTS))
                 // A lifecycle rule may cover the copies, and spare the small objects of the first trial.
                 .thenCompose(done -> copy().tryTarget());
+    }
+
+    /** Indexers replace a snapshot that is damaged in the old bucket too, if they have its partition. */
+    private CompletableFuture<Done> mendSnapshots(Closed closed, ReadBack folder, Worker worker, int attempts) {
+        return retry(() -> syncUnlessOvertaken(closed)
+                        .thenCompose(state -> formats.snapshotAuditor().unsoundIn(state, folder, worker)))
+                .thenCompose(unsound -> {
+                    if (unsound.isEmpty() || (attempts == 0 && acceptsLoss)) {
+                        return Done.now();
+                    }
+                    if (attempts == 0) {
+                        throw Failure.unknown("the copy of a snapshot or base fails its checksums in "
+                                + Collections.min(unsound)
+                                + ". If the old bucket has lost or damaged that, add --accept-loss");
+                    }
+                    folder.forget(unsound);
+                    return loop.sleep(PAUSE)
+                            .thenCompose(slept -> copy().copyEach(List.copyOf(unsound), stored -> {}))
+                            .thenCompose(copied -> mendSnapshots(closed, folder, worker, attempts - 1));
+                });
+    }
+
+    private CompletableFuture<?> copyRejected() {
+        return Futures.all(readBacks.entrySet().stream()
+                .map(each -> copyOf(each.getKey()).copyEach(each.getValue().takeRejected(), stored -> {}))
+                .toList());
+    }
+
+    private BucketCopy copyOf(String backend) {
+        return new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE);
     }
 
     private static boolean isStillWritten(String key) {
@@ -282,10 +346,11 @@ public final class BucketMove {
 
     /** Only a listing leads to a pack or a window, and any listing may lack it. */
     private CompletableFuture<Done> complete(Closed closed, int attempts) {
-        return retry(() -> syncUnlessOvertaken(closed).thenCompose(state -> audit(closed.labels())))
+        return retry(() -> syncUnlessOvertaken(closed).thenCompose(state -> audit(closed)))
                 .thenCompose(lacking -> {
                     if (lacking.isEmpty()) {
-                        return Done.now();
+                        // Other objects have their blocks.
+                        return copyRejected().thenApply(copied -> Done.DONE);
                     }
                     if (attempts == 0 && acceptsLoss) {
                         return retry(metadata::sync).thenCompose(this::commitReplicas);
@@ -294,9 +359,10 @@ public final class BucketMove {
                         throw Failure.unknown(
                                 "the copy lacks part of " + lacking.size() + " segments, the first in "
                                         + lacking.getFirst()
-                                        + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
+                                        + ". Listings may be late; if the old bucket has lost or damaged those objects, add --accept-loss");
                     }
                     return loop.sleep(PAUSE)
+                            .thenCompose(done -> copyRejected())
                             .thenCompose(done -> copy().pass(BucketMove::isStillWritten))
                             .thenCompose(done -> complete(closed, attempts - 1));
                 });
@@ -336,15 +402,16 @@ public final class BucketMove {
                 });
     }
 
-    private CompletableFuture<List<String>> audit(List<Label> labels) {
-        return Futures.all(labels.stream()
+    private CompletableFuture<List<String>> audit(Closed closed) {
+        return Futures.all(closed.labels().stream()
                         .flatMap(label -> Stream.ofNullable(label.backend()))
                         .map(backend -> formats.auditor()
                                 .audit(
-                                        loop,
-                                        target.of(backend),
+                                        readBacks.computeIfAbsent(
+                                                backend, first -> new ReadBack(loop, target.of(backend))),
                                         new BackendRegistry(metadata, backend),
-                                        segmentsOn(backend))
+                                        segmentsOn(backend),
+                                        () -> syncUnlessOvertaken(closed))
                                 .thenApply(lacking -> {
                                     lackingByBackend.put(backend, lacking.keySet());
                                     return List.copyOf(lacking.values());
@@ -407,8 +474,7 @@ public final class BucketMove {
         return Futures.all(closed.labels().stream()
                 .flatMap(label -> Stream.ofNullable(label.backend()))
                 .map(backend -> retry(() -> syncUnlessOvertaken(closed).thenCompose(state -> fence(state, backend)))
-                        .thenCompose(
-                                new BucketCopy(loop, source.of(backend), target.of(backend), COPIES_AT_ONCE)::copyAll))
+                        .thenCompose(copyOf(backend)::copyAll))
                 .toList());
     }
 

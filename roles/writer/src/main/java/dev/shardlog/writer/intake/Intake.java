@@ -1,6 +1,7 @@
 package dev.shardlog.writer.intake;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Mirror;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
@@ -75,6 +76,7 @@ public final class Intake {
         if (shardCount == 0) {
             throw Failure.retryable("this writer has not reached the metadata store yet");
         }
+        Mirror.requireNotReplaced(metadata.state());
         List<Entry> entries = Entry.split(append.entries(), 0, append.entries().length);
         if (entries.isEmpty() && append.turns().isEmpty()) {
             throw Failure.invalid("an append with no entries");

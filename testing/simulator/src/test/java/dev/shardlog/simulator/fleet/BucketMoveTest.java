@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.archive.Archive;
+import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
@@ -18,10 +19,12 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.ObjectLog;
@@ -33,6 +36,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
@@ -42,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,12 +55,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 public class BucketMoveTest {
     private static final BucketMove.Formats FORMATS =
-            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
+            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys, SnapshotCheck::unsoundIn);
 
     private final Scene scene = new Scene(2, OBJECTS);
     private final SimBucket old = scene.cluster.bucket();
@@ -308,6 +314,116 @@ public class BucketMoveTest {
         assertThat(scene.verify()).isOne();
     }
 
+    /** Two equal misreads pass a comparison of reads, so only the checksums show them. */
+    private static void misread(SimBucket from, SimBucket to, String prefix, int timesEach) {
+        Map<String, Integer> reads = new TreeMap<>();
+        to.allowReplacing(key -> key.startsWith(prefix));
+        from.setMisreads(call -> call.node().equals("mover")
+                && call.key().startsWith(prefix)
+                && reads.merge(call.key(), 1, Integer::sum) <= timesEach);
+    }
+
+    private static void assertEqualCopies(SimBucket from, SimBucket to, String prefix) {
+        assertThat(from.keys(prefix))
+                .filteredOn(to.objects()::containsKey)
+                .isNotEmpty()
+                .allSatisfy(key -> assertThat(to.objects().get(key))
+                        .as(key)
+                        .isEqualTo(from.objects().get(key)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log/packs/, 1", "log/packs/, 2", "metadata/, 1"})
+    void aMisreadObjectIsCopiedAgain(String prefix, int times) {
+        packAWrite();
+        misread(old, fresh, prefix, times);
+        scene.world.await(moveTo(fresh));
+
+        assertEqualCopies(old, fresh, prefix);
+        restartOnTheNewBucket();
+        assertThat(scene.verify()).isOne();
+    }
+
+    @Test
+    void aMoveDoesNotFinishWithADamagedPack() {
+        packAWrite();
+        old.keys(Keys.PACKS).forEach(key -> old.damage(key, old.objects().get(key).length - 1));
+
+        assertThatThrownBy(() -> scene.world.await(moveTo(fresh)))
+                .hasMessageContainingAll("of shard 0", "--accept-loss");
+    }
+
+    private static Scene shopWithASnapshot() {
+        Scene shop = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), SimCluster.BROKERS);
+        shop.call(0).await();
+        shop.runMillis(10_000);
+        return shop;
+    }
+
+    @Test
+    void aMisreadSnapshotIsCopiedAgain() {
+        Scene shop = shopWithASnapshot();
+        SimBucket from = shop.cluster.bucket();
+        SimBucket to = new SimBucket(shop.world);
+        misread(from, to, Snapshot.PREFIX, 2);
+        move(shop, from, to);
+
+        String manifest = SnapshotPointers.manifests(shop.cluster.state())
+                .values()
+                .iterator()
+                .next();
+        assertEqualCopies(from, to, manifest.substring(0, manifest.lastIndexOf('/') + 1));
+    }
+
+    @Test
+    void aMoveFinishesWithADamagedSnapshotOnlyIfThatIsAccepted() {
+        Scene shop = shopWithASnapshot();
+        SimBucket from = shop.cluster.bucket();
+        SimBucket to = new SimBucket(shop.world);
+        SimCluster.Running mover = shop.cluster.attach("mover");
+        shop.cluster.keepOff(shop.cluster.names(Role.INDEXER));
+        from.keys(Snapshot.PREFIX).forEach(key -> from.damage(key, 0));
+
+        assertThatThrownBy(() -> move(shop, mover, from, to, false)).hasMessageContaining("fails its checksums");
+        move(shop, mover, from, to, true);
+    }
+
+    @Test
+    void aMoveThatIsOvertakenInItsAuditStoresNothingInTheBucketInUse() {
+        scene.call(0).await();
+        SimCluster.Running slow = scene.cluster.attach("slow-mover");
+        SimBucket.Rule held = fresh.hold(call -> call.node().equals("slow-mover")
+                && call.verb() == SimBucket.Verb.LIST
+                && call.key().equals(Keys.LOG));
+        CompletableFuture<Done> overtaken = move(slow, old, fresh, false);
+        scene.until("it audits", () -> held.hits() > 0);
+        scene.world.await(moveTo(fresh));
+        SimBucket.Rule puts = fresh.hold(call -> call.node().equals("slow-mover")
+                && call.verb() == SimBucket.Verb.PUT
+                && !call.key().startsWith("trials/"));
+        held.lift();
+
+        assertThatThrownBy(() -> scene.world.await(overtaken)).hasMessageContaining("overtaken");
+        assertThat(puts.hits()).isZero();
+    }
+
+    @Test
+    void aMirrorDoesNotCountInTheClustersOwnBucketUnderAnyAddress() {
+        SimBucket second = scene.cluster.otherBucket();
+        SimMirror mirror = new SimMirror(scene.cluster);
+        mirror.awaitWhole();
+        scene.world.await(moveTo(second));
+        for (String service : scene.cluster.names(Role.OBJECT_LOG)) {
+            scene.cluster.setBucket(service, second);
+            scene.cluster.reboot(service);
+        }
+        scene.runMillis(40_000);
+
+        assertThat(mirror.progress().wholeAsOfMicros()).isZero();
+        assertThat(scene.cluster.condition("object-log-1").problems()).anyMatch(words -> words.contains("own bucket"));
+        assertThatThrownBy(mirror::turnOn).hasMessageContaining("own bucket");
+    }
+
     @Test
     void anOperatorCanLeaveABucketThatHasLostAPack() {
         packAWrite();
@@ -454,6 +570,34 @@ public class BucketMoveTest {
 
         assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("holds the mirror");
         assertThat(fresh.objects()).isEmpty();
+    }
+
+    @Test
+    void aMoveIntoTheMirrorsBucketByAnotherAddressIsRefused() {
+        Mirror.Tried mirror = new Mirror.Tried(new Mirror("folder", "second", List.of("second")), new byte[0]);
+        scene.world.await(scene.clients.commit(Mirror.turnOn(scene.cluster.state(), mirror)));
+        BucketMove.Folders target = new BucketMove.Folders() {
+            @Override
+            public Bucket of(@Nullable String backend) {
+                return scene.cluster.otherBucket().view(operator.node());
+            }
+
+            @Override
+            public CompletableFuture<Boolean> listsMirror(String name) {
+                return of(null).get(MirrorMarks.DIRECTORY + "/" + name).thenApply(Optional::isPresent);
+            }
+        };
+        scene.runMillis(5000);
+        BucketMove move = new BucketMove(
+                operator.node(),
+                operator.node().network(),
+                operator.metadata(),
+                backend -> old.view(operator.node()),
+                target,
+                FORMATS,
+                false);
+
+        assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("holds the mirror");
     }
 
     @Test

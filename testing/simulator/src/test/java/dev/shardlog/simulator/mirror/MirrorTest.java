@@ -289,6 +289,133 @@ class MirrorTest {
                 .hasMessageContainingAll("from position 0 of shard 0", "--accept-loss");
     }
 
+    private void rot(String key) {
+        other.damage(key, other.objects().get(key).length - 1);
+    }
+
+    private void awaitVoidLag() {
+        scene.world.runUntil(
+                Duration.ofMinutes(3), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPackThatRotsOrIsNoLongerServedIsCopiedAgain(boolean rots) {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        String pack = packs().getFirst();
+        if (rots) {
+            rot(pack);
+        } else {
+            other.refuse(call -> call.verb() == Verb.GET
+                    && pack.endsWith(call.key())
+                    && !call.node().equals("promote"));
+        }
+        awaitVoidLag();
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aPackThatRottedWhileTheMirrorWasOffDoesNotCount() {
+        write(8);
+        mirror.awaitWhole();
+        scene.world.await(scene.clients.commit(Mirror.turnOff(scene.cluster.state())));
+        scene.runMillis(2000);
+        rot(packs().getFirst());
+        mirror.turnOn();
+        assertHasEveryWrite();
+    }
+
+    @Test
+    void aPromotionNamesAPackThatHasRottedAndCanLeaveAGapForIt() {
+        writeThereAndBack();
+        mirror.awaitWhole();
+        rot(packs().getFirst());
+
+        assertThatThrownBy(() -> mirror.promote(SHAPE, SimCluster.BROKERS))
+                .hasMessageContainingAll("of shard 0", "--accept-loss");
+        mirror.start(SHAPE, mirror.promote(SHAPE, SimCluster.BROKERS, true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {55, 150})
+    void aPromotionGivesUpNothingThatIsListedLate(int seconds) {
+        write(2);
+        mirror.awaitWhole();
+        other.setListingLag(Duration.ofSeconds(seconds), Duration.ofSeconds(seconds));
+        write(2);
+        mirror.awaitWhole();
+
+        MirrorPromotion.Result promotion = mirror.promote(SHAPE, SimCluster.BROKERS, true);
+        assertThat(promotion.lacking()).isEmpty();
+        assertThat(promotion.mark().endOf(0)).isEqualTo(scene.history.ackedUntil(0));
+    }
+
+    @Test
+    void aRuleThatTheBucketGetsLaterVoidsTheLagUntilItIsRemoved() {
+        write(2);
+        mirror.awaitWhole();
+        other.setSilentRule("rule 'save' moves objects to GLACIER");
+        scene.runMillis(45_000);
+        assertThat(mirror.progress().wholeAsOfMicros()).isZero();
+        assertThat(problems()).anyMatch(words -> words.contains("mirror") && words.contains("GLACIER"));
+
+        other.setSilentRule(null);
+        mirror.awaitWhole();
+        scene.runMillis(5000);
+        assertThat(problems()).isEmpty();
+    }
+
+    private List<String> problems() {
+        return scene.cluster.names(Role.OBJECT_LOG).stream()
+                .flatMap(name -> scene.cluster.condition(name).problems().stream())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void anEndpointThatWasDownIsUsedOnceItIsBack(int secondsWithBoth) {
+        other.setEndpoints(2, Set.of(1));
+        for (int turn = 0; turn < 2; turn++) {
+            scene.cluster.names(Role.OBJECT_LOG).forEach(scene.cluster::reboot);
+            mirror.awaitWhole();
+        }
+        other.setEndpoints(2, Set.of());
+        scene.world.runFor(Duration.ofSeconds(secondsWithBoth));
+        other.setEndpoints(2, Set.of(0));
+        scene.runMillis(9000);
+
+        assertThat(lagMillis()).isLessThan(5000);
+    }
+
+    @Test
+    void aPromotionGivesNoPositionThatTheOldClusterGaveAfterItsRecoveries() {
+        write(2);
+        mirror.awaitWhole();
+        other.refuse(call -> !call.node().equals("promote"));
+        scene.cluster.node("mirror-operator").kill();
+        for (int recoveries = 0; recoveries < 2; recoveries++) {
+            StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
+            scene.cluster.names(Role.METADATA).forEach(stopped::wipe);
+            assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), true))
+                            .gap())
+                    .isTrue();
+            stopped.start();
+            scene.clients.reconnect();
+            scene.world.runFor(Duration.ofSeconds(30));
+        }
+        long old = scene.open(0).start();
+
+        assertThat(old).isGreaterThan(2 * Gap.AFTER_RECOVERY);
+        assertThat(mirror.promote(SHAPE, SimCluster.BROKERS)
+                        .first()
+                        .shard(0)
+                        .chain()
+                        .open()
+                        .start())
+                .isGreaterThan(old + Gap.AFTER_RECOVERY);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"first", "last", "all"})
     void aLossThatIsAcceptedBecomesAGap(String which) {
@@ -372,6 +499,6 @@ class MirrorTest {
         back.awaitWhole();
         MirrorPromotion.Result home = back.promote(SHAPE, SimCluster.BROKERS);
         back.start(SHAPE, home);
-        assertThat(home.mark().endOf(0)).isEqualTo(scene.history.ackedUntil(0) + Gap.AFTER_RECOVERY);
+        assertThat(home.mark().endOf(0)).isEqualTo(scene.history.ackedUntil(0) + Gap.AFTER_PROMOTION);
     }
 }

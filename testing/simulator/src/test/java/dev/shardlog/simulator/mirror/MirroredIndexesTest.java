@@ -1,6 +1,7 @@
 package dev.shardlog.simulator.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Mirror;
@@ -8,6 +9,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.MirrorPromotion;
+import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimMirror;
 import dev.shardlog.simulator.jobs.JobScene;
@@ -15,8 +17,10 @@ import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +84,27 @@ class MirroredIndexesTest {
         assertThat(scene.ask("PUT /_cluster/mirror", "{}").get("promoted").booleanValue())
                 .isFalse();
         assertThat(health().get("status").asString()).isNotEqualTo("red");
+    }
+
+    @Test
+    void aReplacedClusterIsRedAndTellsItsClientsWhy() {
+        begin(Duration.ofHours(1));
+        mirror.awaitWhole();
+        mirror.promote(shape, SimCluster.BROKERS, MirrorPromotion.Intent.STOP_OLD, false);
+        scene.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(sendOnce("GET /_cluster/health", "").json().toString()).contains("\"red\"", "takes no more writes");
+        assertThat(List.of(sendOnce("PUT /shop/_doc/late", "{}"), sendOnce("POST /_log/producers", "")))
+                .allMatch(answer ->
+                        answer.status() == 503 && answer.json().toString().contains("promoted"));
+        scene.ask("DELETE /_cluster/mirror", "");
+        scene.ask("PUT /shop/_doc/late", "{}");
+    }
+
+    private Http.Answer sendOnce(String route, String body) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        scene.http.send(route, body, answer::complete);
+        return scene.world.await(answer);
     }
 
     private void setDatesBack(Duration step) {
@@ -186,6 +211,64 @@ class MirroredIndexesTest {
         MirrorPromotion.Result promotion = mirror.promote(shape, SimCluster.OBJECTS, true);
         assertThat(promotion.lacking()).isNotEmpty();
         assertThat(new JobScene(mirror.start(shape, promotion)).found("shop")).isEqualTo(ledger);
+    }
+
+    private static boolean isPack(String key) {
+        return key.matches("(.*/)?snapshots/.*/[0-9]+");
+    }
+
+    private Map<String, Long> feedUntilOnlySnapshotsHaveIt() {
+        scene = new JobScene(1, Duration.ofSeconds(1));
+        shape = JobScene.shapeOf(Duration.ofSeconds(1));
+        Map<String, Long> ledger = feedThereAndBack();
+        scene.world.runFor(Duration.ofMinutes(3));
+        return ledger;
+    }
+
+    /** Two equal misreads pass a comparison of reads, so only the checksums show them. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aMisreadSnapshotDoesNotCount(int misreadsOfEach) {
+        Map<String, Long> ledger = feedUntilOnlySnapshotsHaveIt();
+        Map<String, Integer> reads = new HashMap<>();
+        scene.cluster.otherBucket().allowReplacing(MirroredIndexesTest::isPack);
+        scene.cluster
+                .bucket()
+                .setMisreads(call -> call.node().startsWith("object-log")
+                        && isPack(call.key())
+                        && reads.merge(call.key(), 1, Integer::sum) <= misreadsOfEach);
+        mirror = new SimMirror(scene.cluster);
+        mirror.awaitWhole();
+
+        assertThat(reads).isNotEmpty();
+        assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    private Map<String, Long> mirrorAndRotSnapshots() {
+        Map<String, Long> ledger = feedUntilOnlySnapshotsHaveIt();
+        mirror = new SimMirror(scene.cluster);
+        mirror.awaitWhole();
+        SimBucket other = scene.cluster.otherBucket();
+        other.keys("").stream().filter(MirroredIndexesTest::isPack).forEach(key -> other.damage(key, 0));
+        return ledger;
+    }
+
+    @Test
+    void aSnapshotThatRotsVoidsTheLagAndIsCopiedAgain() {
+        Map<String, Long> ledger = mirrorAndRotSnapshots();
+        scene.world.runUntil(
+                Duration.ofMinutes(2), "a void lag", () -> mirror.progress().wholeAsOfMicros() == 0);
+        mirror.awaitWhole();
+
+        assertThat(promote().found("shop")).isEqualTo(ledger);
+    }
+
+    @Test
+    void aPromotionNamesASnapshotThatHasRotted() {
+        var _ = mirrorAndRotSnapshots();
+
+        assertThatThrownBy(() -> mirror.promote(shape, SimCluster.OBJECTS))
+                .hasMessageContainingAll(SnapshotPointers.PREFIX, "--accept-loss");
     }
 
     @Test

@@ -39,7 +39,7 @@ public final class InitCommand extends CliCommand {
         OutsideBucket bucket = wanted.bucket();
         if (!promotes) {
             if (promotion.isAnyGiven()) {
-                throw Failure.invalid("--mirror and --accept-loss need --promote");
+                throw Failure.invalid("--mirror, --accept-loss, --drill and --stop-old need --promote");
             }
             Blueprint blueprint = wanted.blueprint();
             blueprint.create(dir);

@@ -1,5 +1,6 @@
 package dev.shardlog.cli.nodes;
 
+import dev.shardlog.archive.MirrorMarks;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cli.common.CliCommand;
@@ -8,6 +9,7 @@ import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.metadata.move.Followers;
 import dev.shardlog.node.config.Blueprint;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +46,7 @@ import picocli.CommandLine.Parameters;
 public final class MoveBucketCommand extends CliCommand {
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
     private static final BucketMove.Formats FORMATS =
-            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
+            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys, SnapshotCheck::unsoundIn);
 
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
@@ -51,7 +54,7 @@ public final class MoveBucketCommand extends CliCommand {
     @Option(names = "--to", required = true, paramLabel = "FILE", description = "The new bucket, as for 'up --bucket'.")
     private Path to;
 
-    @Option(names = "--accept-loss", description = "Finish although the old bucket has lost part of the log.")
+    @Option(names = "--accept-loss", description = "Finish although the old bucket has lost or damaged some data.")
     private boolean acceptsLoss;
 
     @Parameters(
@@ -140,7 +143,16 @@ public final class MoveBucketCommand extends CliCommand {
 
         @Override
         public S3Bucket of(@Nullable String backend) {
-            return opened.computeIfAbsent(node.bucketFolder(backend), folder -> new S3Bucket(loop, bucket, folder));
+            return open(node.bucketFolder(backend));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> listsMirror(String name) {
+            return open(MirrorMarks.DIRECTORY).get(name).thenApply(Optional::isPresent);
+        }
+
+        private S3Bucket open(String folder) {
+            return opened.computeIfAbsent(folder, first -> new S3Bucket(loop, bucket, folder));
         }
 
         @Override

@@ -9,7 +9,7 @@ import dev.shardlog.cluster.MirrorMark;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.host.EventLoop;
-import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.OutsideBucket;
@@ -93,14 +93,15 @@ public final class FoundMirror implements AutoCloseable {
     }
 
     /** Fences the mirror, and stores the first state of this cluster there. */
-    public MirrorPromotion.Result promote(String name, Blueprint cluster, boolean acceptsLoss) {
+    public MirrorPromotion.Result promote(
+            String name, Blueprint cluster, MirrorPromotion.Intent intent, boolean acceptsLoss) {
         MirrorPromotion promotion = promotionOf(name);
         return await(() -> promotion.run(
-                cluster.firstCommand(), acceptsLoss, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
+                cluster.firstCommand(), intent, acceptsLoss, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
     }
 
     private MirrorPromotion promotionOf(String name) {
-        return new MirrorPromotion(loop, folder(name), MirrorPacks::listedIn, Snapshot::objectsOf);
+        return new MirrorPromotion(loop, folder(name), MirrorPacks::verify, SnapshotCheck::unsound);
     }
 
     private S3Bucket folder(String name) {

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.node.BucketFollower;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
@@ -77,6 +78,7 @@ final class ObjectLogRole {
                         new S3MirrorAccess(node, host),
                         service::copyIn,
                         Snapshot::objectsOf,
+                        SnapshotCheck::unsound,
                         ArchiveTuning.DEFAULT);
                 service.reportThrough(new MirrorKeeper(mirroring, host.presence())::describe);
             }

@@ -16,7 +16,7 @@ record S3MirrorAccess(Node node, Host host) implements MirrorAccess {
     public Place placeOf(byte[] description) {
         BucketConfig config = OutsideBucket.parse(description).config();
         if (!Collections.disjoint(config.addresses(), node.bucket().addresses())) {
-            throw Failure.invalid("that is the cluster's own bucket, and a mirror needs another");
+            throw MirrorAccess.ownBucket();
         }
         return new Place(config.name(), config.addresses());
     }
@@ -25,6 +25,11 @@ record S3MirrorAccess(Node node, Host host) implements MirrorAccess {
     public Folder open(byte[] description, String folder) {
         S3Bucket bucket = host.open(OutsideBucket.parse(description).config(), folder);
         return new Folder(bucket, bucket::closeWhenIdle);
+    }
+
+    @Override
+    public Folder openClusters(byte[] description) {
+        return open(description, node.config().bucketFolder(null));
     }
 
     @Override
