@@ -348,12 +348,13 @@ final class ActionWriter {
     private CompletableFuture<List<Ack>> claimAndWrite(
             ClusterState state, Request request, IdempotencyKey key, int shard) {
         List<Item> deletes = idleDeletes(request.items());
+        List<String> names = deletes.stream().map(item -> item.action.name()).toList();
         return findAbsent(state, deletes, request)
                 .thenCompose(absent -> request.offload()
                         .until(deadlineOf(request))
                         .run(request.bytes(), () -> IdempotencyKey.digestOf(request.items()))
-                        .thenCompose(digest -> claims.claim(
-                                key, shard, digest, deletes.isEmpty() ? null : absent, () -> deadlineOf(request))))
+                        .thenCompose(
+                                digest -> claims.claim(key, shard, digest, names, absent, () -> deadlineOf(request))))
                 .thenCompose(claim -> {
                     refuse(deletes, claim.absent());
                     return writeClaimed(state, request, key.hash(), claim.ack().timestamp(), keepingTermsApart(state));

@@ -19,8 +19,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,6 +45,7 @@ final class KeyClaims {
     private static final Duration READ_WAIT = Duration.ofSeconds(1);
     private static final String REQUEST = "request";
     private static final String ABSENT = "absent";
+    private static final String OUTCOME_UNKNOWN = "outcome_unknown_exception";
 
     private final ClusterCalls cluster;
 
@@ -56,23 +58,49 @@ final class KeyClaims {
 
     /**
      * @param digest the request's
-     * @param absent as this copy finds it; null if the request has no delete that depends on it
+     * @param deleted the name that each of its deletes gives, if those depend on their indexes
+     * @param absent as this copy finds it
      */
     CompletableFuture<Claim> claim(
-            IdempotencyKey key, int shard, String digest, @Nullable BitSet absent, LongSupplier deadlineNs) {
+            IdempotencyKey key,
+            int shard,
+            String digest,
+            List<String> deleted,
+            BitSet absent,
+            LongSupplier deadlineNs) {
+        Function<BitSet, CompletableFuture<Claim>> offer = found -> offer(key, digest, found, deadlineNs);
+        return ifTaken(
+                offer.apply(absent),
+                () -> deleted.isEmpty()
+                        ? failedFuture(conflict())
+                        : read(ProducerId.claiming(key.hash()), shard, deadlineNs)
+                                .thenApply(first -> join(shard, first, digest))
+                                .exceptionallyCompose(
+                                        error -> Failure.of(error).label().equals(OUTCOME_UNKNOWN)
+                                                ? guess(new AbsenceGuesses(deleted, absent), offer, error)
+                                                : failedFuture(error)));
+    }
+
+    private CompletableFuture<Claim> offer(IdempotencyKey key, String digest, BitSet absent, LongSupplier deadlineNs) {
         ProducerId producer = ProducerId.claiming(key.hash());
-        BitSet found = absent == null ? new BitSet() : absent;
-        List<Write> claim = List.of(Write.of(Op.CLAIM, IdempotencyKey.INDEX, key.sha256(), encode(digest, found)));
+        List<Write> claim = List.of(Write.of(Op.CLAIM, IdempotencyKey.INDEX, key.sha256(), encode(digest, absent)));
         return cluster.append(new Numbered(producer, 1, claim, deadlineNs.getAsLong(), Numbered.Sender.CLIENT))
-                .thenApply(appended -> new Claim(appended.all().getFirst(), found))
-                .exceptionallyCompose(error -> {
-                    if (Failure.of(error).kind() != Failure.Kind.CONFLICT) {
-                        return failedFuture(error);
-                    }
-                    return absent == null
-                            ? failedFuture(conflict())
-                            : read(producer, shard, deadlineNs).thenApply(first -> join(shard, first, digest));
-                });
+                .thenApply(appended -> new Claim(appended.all().getFirst(), absent));
+    }
+
+    /** Cleanup has taken the first claim, but its shard still knows a copy of it from any other. */
+    private static CompletableFuture<Claim> guess(
+            AbsenceGuesses guesses, Function<BitSet, CompletableFuture<Claim>> offer, Throwable unknown) {
+        BitSet next = guesses.next();
+        return next == null
+                ? failedFuture(guesses.wereAll() ? conflict() : unknown)
+                : ifTaken(offer.apply(next), () -> guess(guesses, offer, unknown));
+    }
+
+    private static CompletableFuture<Claim> ifTaken(
+            CompletableFuture<Claim> offered, Supplier<CompletableFuture<Claim>> otherwise) {
+        return offered.exceptionallyCompose(
+                error -> Failure.of(error).kind() == Failure.Kind.CONFLICT ? otherwise.get() : failedFuture(error));
     }
 
     /** The claim that 0.6.0 or an earlier release may have made of this token's key, while its shard remembers it. */
@@ -117,7 +145,7 @@ final class KeyClaims {
                     throw failure.kind() == Failure.Kind.GONE
                             ? unknown(
                                     "cleanup has taken the first use of this " + IdempotencyKey.HEADER
-                                            + ", which was for other actions, or was before an upgrade, or before an index of these came or went")
+                                            + ", which was for other actions, or was before an upgrade, or before several indexes of these came or went")
                             : failure;
                 });
     }
@@ -150,6 +178,6 @@ final class KeyClaims {
     /** A 500, since a client would resend after a 503 until the key has expired, and the request would then be logged again. */
     static Failure unknown(String reason) {
         return new Failure(Failure.Kind.INTERNAL, "the outcome is unknown: " + reason + ". Nothing is logged now")
-                .as("outcome_unknown_exception");
+                .as(OUTCOME_UNKNOWN);
     }
 }

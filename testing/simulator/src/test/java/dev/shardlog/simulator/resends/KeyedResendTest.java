@@ -6,9 +6,11 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.jobs.JobScene;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,55 @@ class KeyedResendTest {
 
         assertThat(keyed("POST /_bulk", bulk).required("items")).isEqualTo(first);
         assertThat(scene.ask("GET /_mapping", "").propertyNames()).doesNotContain("going");
+    }
+
+    @Test
+    void deletesKeepTheirAnswersOnceCleanupHasTakenTheirClaims() {
+        scene.ask("PUT /going/_doc/1", "{}");
+        String bulk = """
+                {"delete":{"_index":"going","_id":"2"}}
+                {"delete":{"_index":"coming","_id":"1"}}
+                {"delete":{"_index":"never","_id":"1"}}
+                """;
+        JsonNode one = keyed("DELETE /going/_doc/1", "", "one");
+        JsonNode many = keyed("POST /_bulk", bulk).required("items");
+
+        changeIndexesAndTrim("going", "coming");
+
+        assertThat(keyed("DELETE /going/_doc/1", "", "one")).isEqualTo(one);
+        assertThat(keyed("POST /_bulk", bulk).required("items")).isEqualTo(many);
+        assertThat(keyed("DELETE /going/_doc/3", "", "one").at("/error/type").asString(""))
+                .isEqualTo("idempotency_conflict_exception");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-2271", failsWith = "the resend's items")
+    void deletesInManyIndexesKeepTheirAnswersOnceCleanupHasTakenTheirClaim() {
+        scene.ask("PUT /shop-0", "");
+        String bulk = IntStream.range(0, 6)
+                .mapToObj("{\"delete\":{\"_index\":\"shop-%d\",\"_id\":\"1\"}}\n"::formatted)
+                .collect(Collectors.joining());
+        JsonNode first = keyed("POST /_bulk", bulk).required("items");
+
+        changeIndexesAndTrim("shop-0", "shop-1");
+
+        assertThat(keyed("POST /_bulk", bulk).path("items"))
+                .as("the resend's items")
+                .isEqualTo(first);
+    }
+
+    private void changeIndexesAndTrim(String going, String coming) {
+        scene.ask("PUT /" + coming + "/_doc/1", "{}");
+        scene.ask("DELETE /" + going, "");
+        JsonNode before = scene.ask("GET /_log/shards", "").required("shards");
+        scene.ask("PUT /_log/settings", "{'retention':'5s'}");
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.world.runUntil(
+                Duration.ofMinutes(4),
+                "cleanup",
+                () -> scene.cluster.state().shards().stream()
+                        .allMatch(shard -> shard.chain().head()
+                                >= before.get(shard.number()).required("tail").asLong()));
     }
 
     private JsonNode keyed(String route, String body) {
