@@ -50,6 +50,9 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** From these on, every derived write is marked, and the refusal of one that a reload repeats is among the rejections. */
     public static final int DERIVED_WRITES_RULES = 7;
 
+    /** From these on, a write that its own new fields would reject gets none of them. */
+    public static final int MISFITS_RULES = 7;
+
     /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
     public static final int LATEST_RULES = 7;
 

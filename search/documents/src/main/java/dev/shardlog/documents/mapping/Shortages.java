@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * was refused. The first replica to find no room therefore commits that: the writes of a stretch may use only what the
  * metadata held at some version. The commit conflicts if anything has been added since that version. So a state either has
  * the stretch, or has nothing that its writes may not use, and every replica gives them the same outcome.
+ *
+ * <p>A stretch of the same kind keeps new fields from a write that its own would reject.
  */
 public record Shortages(List<Stretch> stretches) {
     /** The answer of {@link #asOf} for a write that may use everything. */

@@ -121,6 +121,12 @@ public final class Effects {
         /** What the write that waits has to fit, if it got that far. */
         private byte @Nullable [] unmapped;
 
+        /** In its place, what rejects that write, if it is a misfit. */
+        private @Nullable GrownMapping misfitted;
+
+        private long misfitAt = -1;
+        private long turnAt = -1;
+
         private ShardEffects(Notes notes) {
             this.notes = notes;
             this.doubts = new Doubts(notes);
@@ -131,6 +137,7 @@ public final class Effects {
         /** Null, with nothing of it applied, if the write has to wait for the metadata. */
         public @Nullable Outcome apply(LogRecord record) throws IOException {
             notes.advance(record.runningMicros());
+            turnAt = record.position();
             return apply(record, null);
         }
 
@@ -172,6 +179,7 @@ public final class Effects {
         /** Whether what a write waits for may be {@linkplain #plan planned} before its turn. A shortage is declared only in turn. */
         public boolean mayPlanEarly(LogRecord record) {
             return !needsItsTurn(record)
+                    && record.position() != misfitAt
                     && EnumSet.allOf(Shortages.Kind.class).stream().noneMatch(Capacity.of(state)::lacks);
         }
 
@@ -370,11 +378,16 @@ public final class Effects {
                     return rejected(refused);
                 }
             }
-            if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
-                return Outcome.refused(Outcome.Kind.REJECTED, ofFields.whyNoFields(position));
-            }
             if (!edit.missing().isEmpty()) {
-                unmapped = edit.checked();
+                GrownMapping grown = new GrownMapping(usable, edit.missing());
+                String misfit = grown.whyRejects(documents, turn.record(), conditions, source, conflicted != null);
+                if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
+                    return Outcome.refused(
+                            Outcome.Kind.REJECTED, misfit == null ? ofFields.whyNoFields(position) : misfit);
+                }
+                unmapped = misfit == null ? edit.checked() : null;
+                misfitted = misfit == null ? null : grown;
+                misfitAt = misfit == null ? -1 : position;
                 return null;
             }
             if (conflicted != null) {
@@ -432,7 +445,7 @@ public final class Effects {
          * serves many writes.
          */
         public void plan(List<LogRecord> records, Precedence precedence) throws IOException {
-            Proposal all = proposal != null ? proposal : new Proposal(state, precedence);
+            Proposal all = proposal != null ? proposal : new Proposal(documents, state, precedence);
             proposal = all;
             if (records.getFirst().write().op() == Op.DROP) {
                 all.wantEnd(records.getFirst());
@@ -440,6 +453,10 @@ public final class Effects {
             Set<Shortages.Kind> lacking = EnumSet.noneOf(Shortages.Kind.class);
             Set<String> touched = new HashSet<>();
             long from = records.getFirst().position();
+            if (from == misfitAt && from == turnAt) {
+                planRejection(all, requireNonNull(misfitted), records);
+                return;
+            }
             for (LogRecord record : records) {
                 Write write = record.write();
                 if (write.op() == Op.DROP || all.isLarge()) {
@@ -480,6 +497,42 @@ public final class Effects {
                     from,
                     records.getLast().position() + 1,
                     records.getFirst().rules()));
+        }
+
+        /** Keeps all later fields from the first record, which is a misfit, and from the next ones that lose nothing by that. */
+        private void planRejection(Proposal all, GrownMapping grown, List<LogRecord> records) throws IOException {
+            LogRecord first = records.getFirst();
+            if (!all.mayJudge(new Precedence.Waiting(notes.shard(), first, records.getLast()), grown)) {
+                return;
+            }
+            long to = first.position() + 1;
+            for (LogRecord next : records.subList(1, records.size())) {
+                if (next.position() != to
+                        || !getsNoField(all, new Precedence.Waiting(notes.shard(), next, records.getLast()))) {
+                    break;
+                }
+                to++;
+            }
+            all.refuse(Shortages.Kind.FIELDS, notes.shard(), first.position(), to, first.rules());
+        }
+
+        /** Whether that is sure, whatever the writes before it do. The verdict on a write with conditions depends on them. */
+        private boolean getsNoField(Proposal all, Precedence.Waiting waiting) throws IOException {
+            LogRecord record = waiting.record();
+            Write write = record.write();
+            String scope = write.op() == Op.UPSERT ? notes.scopeOf(write.index()) : null;
+            Mapping mapping = scope == null || !createsIndex(write, scope, record.rules(), true)
+                    ? null
+                    : mappings.find(state, scope);
+            if (mapping == null || mapping.version() > state.version()) {
+                return false;
+            }
+            GrownMapping grown = new GrownMapping(mapping, Proposal.missing(mapping, write.doc(), record.rules()));
+            Conditions conditions = Conditions.of(write);
+            boolean mayConflict = conditions != null && conditions.check() != Conditions.Check.NONE;
+            return !mapping.growsBy(grown.missing())
+                    || (grown.whyRejects(documents, record, conditions, null, mayConflict) != null
+                            && all.mayJudge(waiting, grown));
         }
 
         /** Whether a later write gives a whole document, whatever those before it do. */

@@ -34,6 +34,7 @@ final class Proposal {
         UNSURE
     }
 
+    private final Documents documents;
     private final ClusterState state;
     private final Growth growth;
     private final Precedence precedence;
@@ -43,7 +44,8 @@ final class Proposal {
 
     private Command.@Nullable Put deletion;
 
-    Proposal(ClusterState state, Precedence precedence) {
+    Proposal(Documents documents, ClusterState state, Precedence precedence) {
+        this.documents = documents;
         this.precedence = precedence;
         this.state = state;
         this.growth = new Growth(state);
@@ -71,7 +73,9 @@ final class Proposal {
         Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope))
                 ? Map.of()
                 : missing(index.mapping(), json, rules, place == Place.FIRST);
-        if (place == Place.UNSURE) {
+        if (place == Place.UNSURE
+                || (place == Place.SURE
+                        && new GrownMapping(index.mapping(), missing).rejects(documents, write.record()))) {
             if (index.mapping().growsBy(missing)) {
                 undecided.add(scope);
             }
@@ -90,6 +94,15 @@ final class Proposal {
             }
         }
         return null;
+    }
+
+    /** Whether no earlier write may still choose other types for these fields. */
+    boolean mayJudge(Precedence.Waiting write, GrownMapping grown) {
+        return precedence.allows(
+                write,
+                grown.before(),
+                grown.missing(),
+                growth.after().under(write.record().rules()));
     }
 
     /**

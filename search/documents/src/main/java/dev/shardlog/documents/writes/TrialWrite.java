@@ -4,7 +4,6 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -23,9 +22,7 @@ public final class TrialWrite {
         Mapping mapping = before;
         Map<String, Field> missing = Edit.of(before, record, conditions, null).missing();
         if (!missing.isEmpty()) {
-            Map<String, Field> fields = new HashMap<>(before.fields());
-            fields.putAll(missing);
-            mapping = new Mapping(before.index(), 0, fields, before.definition());
+            mapping = new GrownMapping(before, missing).after();
             var _ = Edit.of(mapping, record, conditions, null);
         }
         if (conditions == null || !conditions.wasHeld()) {

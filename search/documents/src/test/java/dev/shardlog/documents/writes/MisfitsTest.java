@@ -1,0 +1,94 @@
+package dev.shardlog.documents.writes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Declaration;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A write that its own new fields would reject decides no type. JSON is written with single quotes. */
+class MisfitsTest {
+    private static final String TOO_LARGE = "{'size':42,'n_left':300}";
+
+    private final OneShard shard = new OneShard();
+
+    private static String json(String text) {
+        return text.replace('\'', '"');
+    }
+
+    private static Write upsert(String id, String doc) {
+        return Write.upsert("shop", id, json(doc));
+    }
+
+    @BeforeEach
+    void createIndex() throws IOException {
+        String body = json("""
+                {'mappings':{'properties':{'variants':{'type':'nested'}},'dynamic_templates':[
+                  {'small':{'match':'n_*','match_mapping_type':'long','mapping':{'type':'byte'}}}]}}""");
+        shard.state = shard.state.apply(
+                shard.mappings.extend(shard.state, "shop", Declaration.ofNewIndex(Json.read(body.getBytes(UTF_8)))));
+        shard.apply(upsert("1", "{}"));
+    }
+
+    static List<Write> misfits() {
+        String crowded = "{'size':42,'variants':[" + "{},".repeat(NestedObjects.MOST) + "{}]}";
+        return List.of(upsert("1", crowded), upsert("1", TOO_LARGE), Write.set("shop", "1", json(TOO_LARGE)));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("misfits")
+    void aLaterWriteChoosesTheTypesAndAReplayAgrees(Write misfit) throws IOException {
+        List<Outcome> outcomes = shard.apply(
+                LogRecord.LATEST_RULES,
+                List.of(upsert("0", "{'other':1}"), misfit, upsert("2", "{'size':'XL','n_left':'few'}")));
+
+        assertThat(outcomes).extracting(Outcome::isRefusal).containsExactly(false, true, false);
+        assertThat(outcomes.get(1).reason()).containsAnyOf("n_left", NestedObjects.TOO_MANY);
+        OneShard replay = new OneShard();
+        replay.state = shard.state;
+        assertThat(replay.applyPage(shard.log).get(2).reason())
+                .isEqualTo(outcomes.get(1).reason());
+        assertThat(replay.source("1")).isEqualTo("{}");
+        assertThat(replay.commits).isZero();
+    }
+
+    @Test
+    void aRunOfThemTakesOneCommit() throws IOException {
+        assertThat(shard.apply(LogRecord.LATEST_RULES, Collections.nCopies(50, upsert("2", TOO_LARGE))))
+                .allMatch(Outcome::isRefusal);
+        assertThat(shard.commits).isOne();
+        assertThat(shard.mapping().fields()).containsOnlyKeys("variants");
+    }
+
+    @Test
+    void aReplicaThatHasNotHeardOfAFittingTypeCannotRejectTheWrite() throws IOException {
+        LogRecord record = new LogRecord(2, 0, upsert("2", TOO_LARGE), LogRecord.LATEST_RULES);
+        Effects behind = new Effects(shard, shard.mappings, shard.state);
+        Effects.ShardEffects effects = behind.of(shard.notes);
+        assertThat(effects.apply(record)).isNull();
+        effects.plan(List.of(record), Precedence.NONE);
+        Command.Put rejection = behind.proposal();
+
+        shard.apply(upsert("3", "{'n_left':'few'}"));
+
+        assertThatThrownBy(() -> shard.state.apply(rejection)).hasMessageContaining("has changed");
+        assertThat(shard.applyPage(List.of(record)).getFirst().isRefusal()).isFalse();
+    }
+
+    @Test
+    void earlierRulesStillMakeTheFields() throws IOException {
+        shard.apply(LogRecord.MISFITS_RULES - 1, List.of(upsert("2", TOO_LARGE)));
+        assertThat(shard.mapping().fields()).containsKeys("size", "n_left");
+    }
+}
