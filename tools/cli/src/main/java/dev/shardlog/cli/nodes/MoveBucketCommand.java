@@ -12,6 +12,7 @@ import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotCheck;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.metadata.move.Followers;
+import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.BucketFiles;
 import dev.shardlog.node.config.NodeConfig;
@@ -20,12 +21,14 @@ import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
 import dev.shardlog.objectlog.catalog.CopyAudit;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +47,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "move-bucket", description = "Move a running cluster to another bucket.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
 public final class MoveBucketCommand extends CliCommand {
+    private static final Duration METADATA_WAIT = Duration.ofSeconds(30);
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
     private static final BucketMove.Formats FORMATS =
             new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys, SnapshotCheck::unsoundIn);
@@ -69,13 +73,14 @@ public final class MoveBucketCommand extends CliCommand {
         Path file = nodes.files().getFirst();
         NodeConfig config = NodeConfig.read(file);
         Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        List<Address> members = membersKnownTo(nodes.files());
         CompletableFuture<Void> fatal = new CompletableFuture<>();
         try (EventLoop loop = new EventLoop("move-bucket", config.timings(), fatal::completeExceptionally);
                 S3Folders from = new S3Folders(loop, config, config.bucket().with(secrets.bucket(), file));
                 S3Folders into = new S3Folders(loop, config, target.place().with(target.keys(), file))) {
             SocketNetwork network = new SocketNetwork(loop, config.credentials(secrets, file));
-            MetadataClient metadata = loop.call(() -> new MetadataClient(
-                    loop, network, List.copyOf(config.metadata().values())));
+            MetadataClient metadata = loop.call(() -> new MetadataClient(loop, network, members));
+            await(loop, fatal, () -> reach(loop, metadata, members));
             long bytes = await(loop, fatal, () -> {
                 BucketMove move = new BucketMove(loop, network, metadata, from, into, FORMATS, acceptsLoss);
                 return reporting(loop, move, move.run(), out);
@@ -98,6 +103,27 @@ public final class MoveBucketCommand extends CliCommand {
                 out.println("Repeat this on each other host, where it only changes the files.");
             }
         }
+    }
+
+    private static List<Address> membersKnownTo(List<Path> files) throws IOException {
+        Set<Address> members = new LinkedHashSet<>();
+        for (Path file : files) {
+            members.addAll(DataFolder.membersKnownTo(file));
+        }
+        return List.copyOf(members);
+    }
+
+    private static CompletableFuture<?> reach(Loop loop, MetadataClient metadata, List<Address> members) {
+        long startNs = loop.nowNs();
+        return loop.retry(Duration.ofMillis(100), () -> !loop.hasElapsed(startNs, METADATA_WAIT), metadata::sync)
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw !failure.isTransient()
+                            ? failure
+                            : Failure.unknown(
+                                    failure.getMessage() + ". If " + members
+                                            + " have been replaced, add a current member to the list 'metadata' in a node's file");
+                });
     }
 
     private List<Path> localFiles() throws IOException {
