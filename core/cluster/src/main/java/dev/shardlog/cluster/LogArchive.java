@@ -53,6 +53,19 @@ public final class LogArchive {
                         .anyMatch(service -> service.backend().equals(BACKEND) && !state.isLeaving(service.name()));
     }
 
+    /** Whether the last service has left, and it falls to this indexer to delete what the services had stored. */
+    public static boolean isSweptBy(ClusterState state, String indexer) {
+        List<Member> services = state.members().values().stream()
+                .filter(member -> member.backend().equals(BACKEND))
+                .toList();
+        return !services.isEmpty()
+                && services.stream().allMatch(service -> state.hasLeft(service.name()))
+                && state.members(Role.INDEXER).stream()
+                        .filter(Member::up)
+                        .limit(1)
+                        .anyMatch(first -> first.name().equals(indexer));
+    }
+
     /**
      * Whether the bucket may have the only copy of a segment. A lone bundled store would lose it with one disk, and a backend
      * that is drained or excluded may be about to be turned off.

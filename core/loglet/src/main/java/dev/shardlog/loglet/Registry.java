@@ -101,6 +101,11 @@ public interface Registry {
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 
+    /** For how long a shard's oldest segment has outlived the retention. Its segments then stay open longer too. */
+    default Duration heldBack(int shard) {
+        return Duration.ZERO;
+    }
+
     /** Whether the operator prefers fewer requests to shorter waits. */
     boolean isThrifty();
 

@@ -80,6 +80,7 @@ public final class Indexer {
     private final Searches searches;
     private final HostedPartitions hosted;
     private final BaseKeeper bases;
+    private final Exports exports;
 
     private boolean warm = true;
     private volatile boolean searched;
@@ -142,6 +143,7 @@ public final class Indexer {
         Replays replays = new Replays(around);
         ChangeReplays pastChanges = new ChangeReplays(around);
         this.bases = new BaseKeeper(around);
+        this.exports = new Exports(around);
         this.hosted = new HostedPartitions(around, folderIds -> {
             replays.tidy(folderIds);
             pastChanges.tidy(folderIds);
@@ -241,7 +243,6 @@ public final class Indexer {
         served.serve(
                 RejectionMessages.ListFrom.class,
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));
-        Exports exports = new Exports(around);
         served.serve(
                 ExportMessages.Open.class,
                 open -> exports.open(
@@ -320,7 +321,8 @@ public final class Indexer {
                 .findFirst()
                 .orElse(warm ? "" : WARMING);
         List<String> problems = Stream.concat(
-                        holdings.stream().flatMap(holding -> holding.problems().stream()), bases.problems().stream())
+                        holdings.stream().flatMap(holding -> holding.problems().stream()),
+                        Stream.concat(bases.problems().stream(), exports.problems().stream()))
                 .limit(MOST_PROBLEMS)
                 .toList();
         presence.report(new Condition(

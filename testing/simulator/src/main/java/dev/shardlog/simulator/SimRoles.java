@@ -13,6 +13,7 @@ import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.bucket.MovableBucket;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
@@ -36,6 +37,7 @@ import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.objectlog.ObjectLog;
+import dev.shardlog.objectlog.cleanup.OrphanSweeper;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
@@ -189,11 +191,16 @@ public final class SimRoles {
                         TRIAL_PERIOD));
         RecoverableBucket recoverable =
                 new RecoverableBucket(node, metadata, checked, checked.presence(), SnapshotPointers.PREFIX, ARCHIVE);
+        OrphanSweeper sweeper = new OrphanSweeper(
+                node,
+                recoverable,
+                new BackendRegistry(metadata, SimCluster.OBJECTS),
+                () -> LogArchive.isSweptBy(metadata.state(), node.name()));
         var _ = new Indexer(
                 node,
                 network,
                 metadata,
-                recoverable.presence(),
+                sweeper.start(recoverable.presence()),
                 LogSource.of(node, network, metadata, node.name(), reader(Duration.ofMillis(20))),
                 recoverable,
                 new SimFolders(node.disk()),

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.catalog;
 
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,6 +37,10 @@ public final class ObjectIndex {
     private final Map<SegmentId, Extents> segments = new LinkedHashMap<>();
     private final NavigableMap<String, Keys.Directory> directories = new TreeMap<>();
     private final NavigableMap<SegmentId, Long> endedAtNs = new TreeMap<>();
+
+    /** When each of the segments was first seen here. */
+    private final Map<SegmentId, Long> seenAtNs = new LinkedHashMap<>();
+
     private final NavigableSet<Long> garbage = new TreeSet<>();
 
     /** Directories and windows that may be deleted. Unlike shared objects, they need not wait for the watermark. */
@@ -156,6 +162,7 @@ public final class ObjectIndex {
     /** Gives up the runs that are dead or beyond an end. */
     public void prune(Registry registry, long nowNs) {
         for (SegmentId segment : List.copyOf(segments.keySet())) {
+            seenAtNs.putIfAbsent(segment, nowNs);
             switch (registry.fate(segment)) {
                 case Fate.Open open -> {}
                 case Fate.Ended ended -> {
@@ -166,12 +173,25 @@ public final class ObjectIndex {
                 case Fate.Dead dead -> release(segment, extent -> true);
             }
         }
+        seenAtNs.keySet().retainAll(segments.keySet());
         for (Keys.Directory directory : List.copyOf(directories.values())) {
             if (objects.subMap(directory.first(), true, directory.last(), true).isEmpty()) {
                 directories.remove(directory.key());
                 spentKeys.add(directory.key());
             }
         }
+    }
+
+    /** A segment that has kept objects for longer than the other shards' data in them may live. */
+    public Optional<SegmentId> overdue(Registry registry, Loop loop) {
+        Duration deadline = Erasure.deadline(registry.retention());
+        return seenAtNs.entrySet().stream()
+                .takeWhile(seen -> loop.hasElapsed(seen.getValue(), deadline))
+                .filter(seen -> loop.hasElapsed(
+                        seen.getValue(),
+                        deadline.plus(registry.heldBack(seen.getKey().shard()))))
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 
     /** Gives up runs that nobody will ever need from here again. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.CleanupFailures;
 import dev.shardlog.bucket.FolderWalk;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.catalog.BucketScan;
 import dev.shardlog.objectlog.catalog.BucketScans;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +81,12 @@ public final class Cleaner {
     }
 
     public List<String> problems() {
-        return failures.problems();
+        Stream<String> overdue = surveys.catalogs().stream()
+                .filter(catalog -> context.looksAfter(catalog.incarnation()))
+                .flatMap(catalog -> catalog.overdue(context.registry(), loop).stream())
+                .map(segment -> Erasure.overdueIn("the objects that shard " + segment.shard() + " shares with others"))
+                .limit(1);
+        return Stream.concat(failures.problems().stream(), overdue).toList();
     }
 
     /** The bytes that this service should have packed by now, and has not. */

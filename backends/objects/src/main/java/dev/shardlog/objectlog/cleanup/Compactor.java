@@ -8,6 +8,7 @@ import dev.shardlog.objectlog.catalog.ObjectIndex;
 import dev.shardlog.objectlog.catalog.PackFinder;
 import dev.shardlog.objectlog.cleanup.PackDraft.Source;
 import dev.shardlog.objectlog.format.Extents.Extent;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.StoredObject;
 import dev.shardlog.objectlog.read.Fetcher;
 import dev.shardlog.objectlog.service.BucketQueue;
@@ -156,11 +157,15 @@ final class Compactor {
                 break;
             }
             PackDraft draft = new PackDraft(context.tuning().objectBytes());
-            catalog.endedAtNs()
+            for (SegmentId segment : catalog.endedAtNs()
                     .subMap(new SegmentId(shard, 0, 0), new SegmentId(shard + 1, 0, 0))
-                    .keySet()
-                    .forEach(segment ->
-                            draft.add(segment, catalog.extents(segment), copy -> !failedAtNs.containsKey(copy)));
+                    .keySet()) {
+                draft.add(segment, catalog.extents(segment), copy -> !failedAtNs.containsKey(copy));
+                // A drain's copies differ in age by up to the retention, and a pack stays until all in it is dead.
+                if (Keys.isCopy(segment) && draft.bytes() > 0) {
+                    break;
+                }
+            }
             if (draft.bytes() > 0) {
                 drafts.add(draft);
                 bytes += draft.bytes();

@@ -44,9 +44,13 @@ public final class PackSweeper {
 
     /** @param root {@link Keys#PACKS} or {@link Keys#SPARES} */
     public PackSweeper(ServiceContext context, String root) {
+        this(context.registry(), context.queue(LISTINGS_PER_ROUND), root);
+    }
+
+    PackSweeper(Registry registry, BucketQueue store, String root) {
         this.root = root;
-        this.registry = context.registry();
-        this.store = context.queue(LISTINGS_PER_ROUND);
+        this.registry = registry;
+        this.store = store;
     }
 
     /** One that is dead already goes first, since a drain's copy sorts before the segments that it outlives. */

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.StoppingNodes;
@@ -167,6 +168,13 @@ public final class BackendRegistry implements Registry {
     @Override
     public Duration retention() {
         return Duration.ofMillis(metadata.state().settings().retentionMillis());
+    }
+
+    @Override
+    public Duration heldBack(int shard) {
+        ClusterState state = metadata.state();
+        return Duration.ofMillis(
+                shard < state.shards().size() ? SegmentAges.of(state).overdueMillis(shard) : 0);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.query.messages.ExportMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -46,6 +47,8 @@ public final class Exports {
         final HeapPool.Share memory = around.memory().pool().share(0);
         CompletableFuture<ExportMessages.Page> page = completedFuture(new ExportMessages.Page(new byte[0]));
         long number = -1;
+        final long openedNs = loop.awakeNs();
+        long turnedNs = openedNs;
         long usedNs = loop.nowNs();
         boolean released;
 
@@ -58,6 +61,7 @@ public final class Exports {
 
         void turnPage() {
             number++;
+            turnedNs = loop.awakeNs();
             page = replica.run(worker, () -> nextPage(scan.documents(), withDeletions))
                     .whenComplete((read, error) -> {
                         if (error != null || read.lines().length == 0) {
@@ -113,13 +117,26 @@ public final class Exports {
 
     private void watch(String key, Capture capture) {
         loop.schedule(AFTER_THE_END, () -> {
-            if (capture.page.isDone() && loop.hasElapsed(capture.usedNs, capture.released ? AFTER_THE_END : IDLE)) {
+            if (capture.page.isDone()
+                    && (loop.hasElapsed(capture.usedNs, capture.released ? AFTER_THE_END : IDLE)
+                            || isPastErasure(capture.turnedNs))) {
                 capture.release();
                 captures.remove(key, capture);
             } else {
                 watch(key, capture);
             }
         });
+    }
+
+    /** At most one. A capture that is still advancing is left to end, or a large index could never be exported. */
+    public List<String> problems() {
+        return captures.values().stream().anyMatch(capture -> !capture.released && isPastErasure(capture.openedNs))
+                ? List.of(Erasure.overdueIn("the files that a slow export is reading"))
+                : List.of();
+    }
+
+    private boolean isPastErasure(long sinceNs) {
+        return loop.hasBeenAwake(sinceNs, Erasure.viewLife(around.retention()));
     }
 
     public CompletableFuture<ExportMessages.Page> read(ExportMessages.Read asked) {

@@ -1,7 +1,6 @@
 package dev.shardlog.indexer.resources;
 
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
@@ -48,10 +47,12 @@ public record IndexerContext(
         Logger rejected) {
     /** Says when a store's segments, and its snapshot, are written again without what has been deleted. */
     public ErasureClock erasureClock(IndexStore store) {
-        ClusterState state = metadata.state();
-        Duration retention = Duration.ofMillis(state.settings().retentionMillis());
         return new ErasureClock(
-                ElapsedTime.millis(state),
-                Erasure.period(retention, store.tally().bytes()).toMillis());
+                ElapsedTime.millis(metadata.state()),
+                Erasure.period(retention(), store.tally().bytes()).toMillis());
+    }
+
+    public Duration retention() {
+        return Duration.ofMillis(metadata.state().settings().retentionMillis());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.index.columns.SegmentColumns;
 import dev.shardlog.index.columns.View;
+import dev.shardlog.loglet.Erasure;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchMemory;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** This indexer's {@linkplain PinMessages pins}, within limits on their number, age, heap and disk. It lives on the loop. */
@@ -36,6 +38,7 @@ public final class Pins {
     private final Loop loop;
     private final SearchMemory memory;
     private final long mostBytes;
+    private final Supplier<Duration> retention;
 
     /** The oldest first. */
     private final SequencedMap<String, Pin> open = new LinkedHashMap<>();
@@ -43,7 +46,8 @@ public final class Pins {
     private boolean sweeping;
 
     /** @param mostBytes of the memory of searches */
-    Pins(String indexer, Loop loop, SearchMemory memory, long mostBytes) {
+    Pins(String indexer, Loop loop, SearchMemory memory, long mostBytes, Supplier<Duration> retention) {
+        this.retention = retention;
         this.indexer = indexer;
         this.loop = loop;
         this.memory = memory;
@@ -159,6 +163,7 @@ public final class Pins {
         closeIf(pin ->
                 loop.hasBeenAwake(pin.usedNs, pin.keepMillis == 0 ? UNCONFIRMED : Duration.ofMillis(pin.keepMillis))
                         || loop.hasBeenAwake(pin.openedNs, LONGEST_LIFE)
+                        || holdsUpErasure(pin)
                         || pin.hasLostAPartition()
                         || !pin.recount());
         // Searches soon end by themselves, so only pins can keep a merge waiting for memory.
@@ -168,6 +173,13 @@ public final class Pins {
         limitDisk();
         sweeping = false;
         sweepSoon();
+    }
+
+    /** A segment that only pins keep may hold deleted documents, of any index. */
+    private boolean holdsUpErasure(Pin pin) {
+        return (loop.hasBeenAwake(pin.openedNs, Erasure.viewLife(retention.get()))
+                        || loop.hasBeenAwake(pin.usedNs, Erasure.unusedViewLife(retention.get())))
+                && pin.leaves().anyMatch(leaf -> leaf.segment().isDropped());
     }
 
     private long heapBytes() {

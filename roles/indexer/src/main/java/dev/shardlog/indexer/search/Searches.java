@@ -72,7 +72,7 @@ public final class Searches {
         this.memory = memory;
         this.workers = workers;
         this.pins =
-                new Pins(around.name(), around.loop(), memory, around.tuning().searchBytes() / 2);
+                new Pins(around.name(), around.loop(), memory, around.tuning().searchBytes() / 2, around::retention);
         Loop loop = around.loop();
         Worker builder = loop.worker("search-builder");
         this.finder = new Finder(

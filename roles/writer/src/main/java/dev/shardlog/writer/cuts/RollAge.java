@@ -1,8 +1,9 @@
 package dev.shardlog.writer.cuts;
 
+import dev.shardlog.loglet.Erasure;
 import java.time.Duration;
 
-/** The age at which a segment with writes is due to end. It must have reached both of these. */
+/** The age at which a segment is due to end. It must also have reached {@link #heldBackMillis}. */
 final class RollAge {
     private static final Duration LONGEST = Duration.ofHours(1);
 
@@ -13,6 +14,13 @@ final class RollAge {
 
     private RollAge() {}
 
+    /** For one without writes, if it has to end at all. */
+    static Duration idle(int shard, long retentionMillis) {
+        return Duration.ofMillis(staggered(
+                shard, Erasure.period(Duration.ofMillis(retentionMillis)).toMillis()));
+    }
+
+    /** For one with writes. */
     static long usualMillis(int shard, long retentionMillis, Duration least) {
         return staggered(shard, Math.clamp(retentionMillis / 2, least.toMillis(), LONGEST.toMillis()));
     }

@@ -221,6 +221,7 @@ public final class SegmentPolicy {
                     && log.unconfirmedOpening() == null
                     && (log.current().lacksCopy()
                             || isDueToRoll(log, log.lag())
+                            || (pinsSharedObjects(log) && isTrusted(present))
                             || (log.spareIds() >= MOST_SPARE_IDS && isTrusted(present)))
                     && metadata.reachable()
                     && hasMetadataAnswered()
@@ -282,6 +283,22 @@ public final class SegmentPolicy {
                                                 SegmentAges.of(state).overdueMillis(log.shard()),
                                                 LogArchive.movesFrom(
                                                         state, log.segment().backend()))));
+    }
+
+    /**
+     * Whether the shard is idle, and has long kept objects that may also hold other shards' deleted data. Its checkpoint lies in such
+     * an object, and so may what it has sent under spare ids. Only its next link frees them.
+     */
+    private boolean pinsSharedObjects(ShardLog log) {
+        ClusterState state = metadata.state();
+        Duration age = RollAge.idle(log.shard(), state.settings().retentionMillis());
+        return log.tail() == log.segment().start()
+                && loop.hasElapsed(log.current().openedNs(), age)
+                && (log.spareIds() > 0 || state.backend(log.segment().backend()).servedBy() == Role.OBJECT_LOG)
+                && loop.hasElapsed(
+                        log.current().openedNs(),
+                        Duration.ofMillis(RollAge.heldBackMillis(
+                                log.shard(), SegmentAges.of(state).overdueMillis(log.shard()), false)));
     }
 
     private Optional<Destination> placeOn(String backend, Shard shard) {

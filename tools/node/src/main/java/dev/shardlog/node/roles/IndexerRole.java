@@ -4,8 +4,10 @@ import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.MovableBucket;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.log.LogSource;
@@ -15,9 +17,11 @@ import dev.shardlog.node.BucketFollower;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
+import dev.shardlog.objectlog.cleanup.OrphanSweeper;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.HeapPlan;
+import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
@@ -56,6 +60,16 @@ final class IndexerRole {
                         TRIAL_PERIOD));
     }
 
+    private static Presence sweepOrphans(Host host, RecoverableBucket bucket) {
+        return new OrphanSweeper(
+                        host.loop(),
+                        bucket,
+                        new BackendRegistry(host.metadata(), LogArchive.BACKEND),
+                        () -> LogArchive.isSweptBy(
+                                host.metadata().state(), host.presence().name()))
+                .start(bucket.presence());
+    }
+
     static void start(Node node, Host host) {
         VECTOR_LOG.setLevel(Level.SEVERE);
         HeapPlan.Indexer plan = new HeapPlan.Indexer(HeapPlan.OF_THIS_PROCESS, JvmHeap.aimBytes());
@@ -79,7 +93,7 @@ final class IndexerRole {
                         host.loop(),
                         host.network(),
                         host.metadata(),
-                        MappingRoom.keep(host.loop(), host.metadata(), bucket.presence(), plan),
+                        MappingRoom.keep(host.loop(), host.metadata(), sweepOrphans(host, bucket), plan),
                         LogSource.of(
                                 host.loop(),
                                 host.network(),
