@@ -1,10 +1,11 @@
 package dev.shardlog.client.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The answer of {@code GET /_log/producers}: the names that are registered. */
-public record ProducerList(List<String> producers) {
+/** The answer of {@code GET /_log/producers}: the names that are registered, and the tokens that own them. */
+public record ProducerList(List<String> producers, Map<String, String> owners) {
     /**
      * The answer of {@code PUT /_log/producers/NAME}.
      *

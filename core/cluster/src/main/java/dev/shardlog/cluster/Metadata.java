@@ -92,6 +92,11 @@ public interface Metadata {
     /** Lets other nodes ask this one for a version after which the archive in the bucket holds no {@link RestartNotice}. */
     default void readsArchiveBy(Supplier<CompletableFuture<Long>> end) {}
 
+    /** Whether this node has been out of touch for too long to rule out that a token is revoked. Any thread may call. */
+    default boolean mayLackRevocations() {
+        return false;
+    }
+
     /** Whether a leader has answered lately. A hint only. */
     boolean reachable();
 

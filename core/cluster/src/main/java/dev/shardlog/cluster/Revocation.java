@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.runtime.WireName;
 import java.util.ArrayList;
@@ -46,6 +47,13 @@ public record Revocation(String name, long version, boolean dropsConsumers) impl
                         + name
                         + listed(", and those that it made: ", tokens.subList(1, tokens.size()))
                         + listed(dropsConsumers ? "; dropped the consumers " : "; kept the consumers ", consumers));
+    }
+
+    /** Throws unless a token has this name. The failure does not quote it, since it could be a token given in its place. */
+    public static void requireToken(ClusterState state, String name) {
+        if (!name.equals(Principal.CLUSTER.name()) && state.versionOf(PREFIX + name) == 0) {
+            throw new Failure(Failure.Kind.NOT_FOUND, "no token has that name");
+        }
     }
 
     /** False if the history reaches back to that time and shows none. Release 0.2.0 kept no history, so its own are missed. */

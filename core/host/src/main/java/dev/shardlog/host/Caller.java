@@ -184,11 +184,12 @@ final class Caller extends Connection {
                 : answer;
     }
 
-    private static Request.FromClient authorized(Principal client, Request.FromClient asked) {
+    private Request.FromClient authorized(Principal client, Request.FromClient asked) {
         if (!client.may(Right.WRITE) && (asked.writes() || client.rights().equals(List.of(Right.METRICS)))) {
             throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
         }
         asked.refuseWhatOnlyNodesMay();
+        asked.holders().forEach(holder -> clients.checkHolder(client, holder));
         if (!client.isLimited() || !asked.writesTo(index -> !client.mayUse(index))) {
             return asked;
         }

@@ -2,6 +2,7 @@ package dev.shardlog.host;
 
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Request;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +25,15 @@ final class ClientConnections {
         Principal principal = tokens.identify(token);
         connected.put(caller, token);
         return principal;
+    }
+
+    /** A client gives up only on a denial. */
+    void checkHolder(Principal client, Request.Holder holder) {
+        try {
+            tokens.checkHolder(client, holder);
+        } catch (Failure refused) {
+            throw refused.isTransient() ? refused : new Failure(Failure.Kind.DENIED, refused.getMessage());
+        }
     }
 
     boolean grantStream(Caller caller) {

@@ -1,6 +1,7 @@
 package dev.shardlog.protocol;
 
 import dev.shardlog.runtime.Compact;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -28,7 +29,22 @@ public record Append(byte[] entries, long aliases, UsedNames pending, boolean fr
 
     @Override
     public void refuseWhatOnlyNodesMay() {
-        Entry.split(entries, 0, entries.length).forEach(Entry::refuseClusterOps);
+        Entry.split(entries, 0, entries.length).forEach(entry -> {
+            entry.refuseClusterOps();
+            if (entry.producer().isNamed() && !entry.isNamed()) {
+                throw new Failure(Failure.Kind.DENIED, "a named producer's entry needs an epoch");
+            }
+        });
+    }
+
+    @Override
+    public List<Request.Holder> holders() {
+        return Entry.split(entries, 0, entries.length).stream()
+                .filter(Entry::isNamed)
+                .map(entry ->
+                        new Request.Holder(entry.holder().id(), entry.holder().epoch()))
+                .distinct()
+                .toList();
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,11 @@ public record Detour(Address to, @Nullable Append append)
         public void refuseWhatOnlyNodesMay() {
             question.refuseWhatOnlyNodesMay();
         }
+
+        @Override
+        public List<Request.Holder> holders() {
+            return question.holders();
+        }
     }
 
     /** The same for a hold, which only a node may ask for. */
@@ -54,6 +60,11 @@ public record Detour(Address to, @Nullable Append append)
         if (append != null) {
             append.refuseWhatOnlyNodesMay();
         }
+    }
+
+    @Override
+    public List<Request.Holder> holders() {
+        return append == null ? List.of() : append.holders();
     }
 
     @Override

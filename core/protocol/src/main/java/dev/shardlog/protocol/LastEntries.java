@@ -42,9 +42,14 @@ public record LastEntries(
 
     @Override
     public void refuseWhatOnlyNodesMay() {
-        if (holder == null || notice != null) {
+        if (holder == null || notice != null || !producer.isNamed()) {
             throw new Failure(Failure.Kind.DENIED, "a client may ask only for a named producer's last entries");
         }
+    }
+
+    @Override
+    public List<Request.Holder> holders() {
+        return holder == null ? List.of() : List.of(new Request.Holder(producer.issuedMicros(), holder.epoch()));
     }
 
     /**

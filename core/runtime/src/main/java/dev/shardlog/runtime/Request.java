@@ -1,5 +1,6 @@
 package dev.shardlog.runtime;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public interface Request<R> {
         R shownTo(Principal limited, R answer);
     }
 
+    /** A named producer in one of its epochs. */
+    record Holder(long id, long epoch) {}
+
     /** Marks the requests that a client's token allows. All others need the nodes' secret. */
     interface FromClient {
         /** Whether the token needs the right to write. */
@@ -36,6 +40,11 @@ public interface Request<R> {
 
         /** Throws a {@link Failure} if it holds something that only a node may ask for. Not called when a node asks. */
         default void refuseWhatOnlyNodesMay() {}
+
+        /** The named producers that it acts as. */
+        default List<Holder> holders() {
+            return List.of();
+        }
 
         /** Whether it would log a write to one of these indexes. */
         default boolean writesTo(Predicate<String> indexes) {

@@ -41,8 +41,9 @@ class TokensTest {
                 GET /_log/shards/0/records         | read
                 GET /products/_doc/1               | read
                 POST /products/_search             | read
-                PUT /_log/consumers/audit          | read
+                PUT /_log/consumers/audit          |
                 POST /_log/consumers/audit/_commit | read
+                PUT /_log/producers/feed/_owner    | operate
                 POST /_log/producers               | write
                 PUT /_log/producers/feed           | write
                 DELETE /_log/producers/feed        | write
@@ -122,8 +123,24 @@ class TokensTest {
     }
 
     @Test
+    void aTokenThatOnlyReadsHoldsBackCleanupOnlyIfAnOperatorLetsIt() {
+        String reader = create("reader", Right.READ);
+        assertThat(status(reader, "PUT /_log/consumers/audit", "")).isEqualTo(403);
+        assertThat(served.get("/_log/consumers").text()).doesNotContain("audit");
+
+        served.send("PUT", "/_log/consumers/audit", "");
+        served.send("PUT", "/_log/consumers/audit/_owner", "{'token': 'reader'}");
+        assertThat(status(reader, "PUT /_log/consumers/audit", "")).isEqualTo(200);
+        assertThat(status(reader, "POST /_log/consumers/audit/_commit", "{\"positions\": {}}"))
+                .isEqualTo(200);
+
+        served.send("DELETE", "/_log/consumers/audit", "");
+        assertThat(status(reader, "PUT /_log/consumers/audit", "")).isEqualTo(403);
+    }
+
+    @Test
     void aRevokedTokensConsumerIsDroppedOnOrderAndOtherwiseNamed() {
-        status(create("gone", Right.READ), "PUT /_log/consumers/dropped", "");
+        status(create("gone", Right.READ, Right.WRITE), "PUT /_log/consumers/dropped", "");
         status(createBy(createBy(Served.TOKEN, "ana"), "child"), "PUT /_log/consumers/kept", "");
 
         assertThat(await(served.api.revokeToken("gone", true)).keptConsumers()).isEmpty();
@@ -139,7 +156,7 @@ class TokensTest {
 
     @Test
     void aConsumerIsNamedUntilATokenOfItsOwnersNameCanMoveIt() {
-        status(create("feed", Right.READ), "PUT /_log/consumers/kept", "");
+        status(create("feed", Right.READ, Right.WRITE), "PUT /_log/consumers/kept", "");
         for (String grant : List.of("['read'], 'indexes': ['b']", "['write', 'operate']", "['read']")) {
             await(served.api.revokeToken("feed"));
             served.send("PUT", "/_tokens/feed", "{'rights': " + grant + "}");

@@ -67,6 +67,7 @@ public final class MetadataClient implements Metadata {
     private final SeenServer seenServer;
     private final PeerVersions peers;
     private final ConfirmedReads reads;
+    private final TokenLease lease;
     private final StateFeed feed;
     private final RequestDates dates;
     private final @Nullable MetadataClient sibling;
@@ -93,6 +94,7 @@ public final class MetadataClient implements Metadata {
         Runnable pass = () -> loop.execute(() -> copy.install(sibling.copy.checked()));
         sibling.loop.execute(() -> {
             sibling.onChange(pass);
+            lease.keep();
             pass.run();
         });
     }
@@ -119,6 +121,7 @@ public final class MetadataClient implements Metadata {
         this.seenServer = sibling == null ? new SeenServer(loop, network, copy) : sibling.seenServer;
         this.peers = new PeerVersions(loop, network, copy, release);
         this.reads = new ConfirmedReads(loop, copy, peers);
+        this.lease = sibling == null ? new TokenLease(loop, network, copy, peers, this::askLeader) : sibling.lease;
         this.dates = new RequestDates(loop, network, sibling == null ? null : sibling.dates);
         this.feed = new StateFeed(
                 loop, network, configured, seeker, release, copy, witness, sibling == null ? null : sibling.feed);
@@ -259,6 +262,11 @@ public final class MetadataClient implements Metadata {
 
     public void setDebtOnDisk(long debt) {
         debtOnDisk = debt;
+    }
+
+    @Override
+    public boolean mayLackRevocations() {
+        return lease.hasLapsed();
     }
 
     @Override

@@ -236,7 +236,7 @@ final class PeerVersions {
         return runs.stream().map(Member::incarnation).toList();
     }
 
-    private CompletableFuture<SeenBy> ask(Member node, long awaited) {
+    CompletableFuture<SeenBy> ask(Member node, long awaited) {
         return network.call(
                 node.address(),
                 new AskSeen(node.name(), awaited),
@@ -244,7 +244,7 @@ final class PeerVersions {
     }
 
     /** What is lacking may be large, so one fetch runs at a time. */
-    private CompletableFuture<Done> reach(Address peer, Seen seen) {
+    CompletableFuture<Done> reach(Address peer, Seen seen) {
         if (copy.state().version() < seen.version() && fetching.isDone()) {
             fetching = fetch(peer, seen.version());
         }

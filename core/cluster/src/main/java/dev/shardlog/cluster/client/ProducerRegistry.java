@@ -10,11 +10,13 @@ import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives named producers to new holders, and deletes them. A change counts only once it is archived, so that a recovery of the
@@ -32,21 +34,24 @@ public final class ProducerRegistry {
     private final Metadata metadata;
     private final ArchiveWaits archive;
     private final Committer committer;
+    private final Principal caller;
 
     public ProducerRegistry(Loop loop, Metadata metadata) {
-        this(loop, metadata, new ArchiveWaits(loop, metadata), metadata::commit);
+        this(loop, metadata, new ArchiveWaits(loop, metadata), metadata::commit, Principal.CLUSTER);
     }
 
-    private ProducerRegistry(Loop loop, Metadata metadata, ArchiveWaits archive, Committer committer) {
+    private ProducerRegistry(
+            Loop loop, Metadata metadata, ArchiveWaits archive, Committer committer, Principal caller) {
         this.loop = loop;
         this.metadata = metadata;
         this.archive = archive;
         this.committer = committer;
+        this.caller = caller;
     }
 
-    /** The same registry, whose commands are part of a request. */
-    public ProducerRegistry through(Committer other) {
-        return new ProducerRegistry(loop, metadata, archive, other);
+    /** The same registry, whose commands are part of a request of that token. */
+    public ProducerRegistry through(Committer other, Principal token) {
+        return new ProducerRegistry(loop, metadata, archive, other, token);
     }
 
     public static void checkName(String name) {
@@ -61,8 +66,9 @@ public final class ProducerRegistry {
         checkName(name);
         return metadata.sync().thenCompose(state -> {
             Stored stored = state.values().get(ProducerName.PREFIX + name);
+            String owner = ownerAfter(state, stored);
             if (stored != null && !ProducerName.of(stored).retired()) {
-                return raise(state, name, ProducerName.holderOf(stored).id(), false);
+                return raise(state, name, ProducerName.holderOf(stored).id(), false, owner);
             }
             if (stored == null && state.values(ProducerName.PREFIX).size() >= ProducerName.LIMIT) {
                 throw Failure.invalid("there are " + ProducerName.LIMIT + " named producers, which is the limit;"
@@ -73,7 +79,7 @@ public final class ProducerRegistry {
                     .anyMatch(shard -> shard.chain().acceptsLoss() || Losses.isTailInDoubt(state, shard.number()))) {
                 throw Failure.retryable("some shards have yet to be taken over after a loss");
             }
-            return raise(state, name, 0, false);
+            return raise(state, name, 0, false, owner);
         });
     }
 
@@ -81,12 +87,42 @@ public final class ProducerRegistry {
     public CompletableFuture<ProducerEpoch> retire(String name) {
         checkName(name);
         return metadata.sync().thenCompose(state -> {
-            Stored stored = state.values().get(ProducerName.PREFIX + name);
-            if (stored == null) {
-                throw new Failure(Failure.Kind.NOT_FOUND, "no producer '" + name + "'");
-            }
-            return raise(state, name, ProducerName.holderOf(stored).id(), true);
+            Stored stored = registered(state, name);
+            return raise(state, name, ProducerName.holderOf(stored).id(), true, ownerAfter(state, stored));
         });
+    }
+
+    /** Gives a name to another token, whose first holder goes on where the last one stopped. */
+    public CompletableFuture<ProducerEpoch> assign(ClusterState state, String name, String token) {
+        checkName(name);
+        if (state.format() < ProducerName.OWNED_SINCE) {
+            throw Failure.conflict("producers have owners only after 'shardlog set format=latest'");
+        }
+        Stored stored = registered(state, name);
+        return raise(
+                state,
+                name,
+                ProducerName.holderOf(stored).id(),
+                ProducerName.of(stored).retired(),
+                token);
+    }
+
+    private static Stored registered(ClusterState state, String name) {
+        Stored stored = state.values().get(ProducerName.PREFIX + name);
+        if (stored == null) {
+            throw new Failure(Failure.Kind.NOT_FOUND, "no producer '" + name + "'");
+        }
+        return stored;
+    }
+
+    /** Refuses another token's name. One without an owner goes to the caller. */
+    private @Nullable String ownerAfter(ClusterState state, @Nullable Stored stored) {
+        ProducerName known = stored == null ? null : ProducerName.of(stored);
+        if (known != null && known.owner() != null) {
+            known.checkOwner(caller);
+            return known.owner();
+        }
+        return state.format() < ProducerName.OWNED_SINCE ? null : caller.name();
     }
 
     /** Removes a name that was retired in this epoch. Shards then forget it. */
@@ -96,10 +132,11 @@ public final class ProducerRegistry {
                 .thenApply(state -> Done.DONE);
     }
 
-    private CompletableFuture<ProducerEpoch> raise(ClusterState seen, String name, long id, boolean retired) {
+    private CompletableFuture<ProducerEpoch> raise(
+            ClusterState seen, String name, long id, boolean retired, @Nullable String owner) {
         String key = ProducerName.PREFIX + name;
-        ProducerName raised = new ProducerName(id, loop.random().nextLong(), retired);
-        return commit(name, Command.Put.replacing(seen, key, Wire.encode(raised)))
+        ProducerName raised = new ProducerName(id, loop.random().nextLong(), retired, owner);
+        return commit(name, Command.Put.replacing(seen, key, Wire.encode(raised, seen.format())))
                 .thenCompose(state -> {
                     Stored stored = state.values().get(key);
                     if (stored == null || !ProducerName.of(stored).equals(raised)) {

@@ -46,6 +46,9 @@ public record AppendRequest(ProducerId producer, long epoch, long sequence, List
                 default -> throw JsonBody.unknownField(field, "producer", "sequence", "writes");
             }
         }
+        if (producer != null && producer.isNamed() && epoch == 0) {
+            throw Failure.invalid("that producer has no epoch; get one from PUT /_log/producers/NAME");
+        }
         return new AppendRequest(
                 present(producer, "producer"), epoch, present(sequence, "sequence"), present(writes, "writes"));
     }

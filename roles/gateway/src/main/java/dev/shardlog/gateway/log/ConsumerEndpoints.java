@@ -19,6 +19,8 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -63,6 +65,7 @@ public final class ConsumerEndpoints {
                     if (state.consumers().containsKey(name)) {
                         return completedFuture(state);
                     }
+                    checkMayFillDisks(call.caller(), name);
                     if (state.consumers().values().stream()
                                     .filter(other -> !other.indexer())
                                     .count()
@@ -137,6 +140,17 @@ public final class ConsumerEndpoints {
                     })
                     .thenApply(passed -> Replies.acknowledged());
         });
+    }
+
+    /** A consumer that never commits keeps the whole log, and no consumer is ever dropped. */
+    private static void checkMayFillDisks(Principal caller, String name) {
+        if (!caller.may(Right.WRITE) && !caller.may(Right.OPERATE)) {
+            throw new Failure(
+                    Failure.Kind.FORBIDDEN,
+                    "a new consumer holds back cleanup, so it takes 'write' or 'operate' besides 'read'; an operator"
+                            + " can register it, and run 'shardlog consumers --assign " + name + "=" + caller.name()
+                            + "'");
+        }
     }
 
     private static void checkWithinTail(int shard, long position, Map<Integer, Long> tails) {

@@ -7,11 +7,13 @@ import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.api.ProducerList;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.ProducerName;
+import dev.shardlog.cluster.Revocation;
 import dev.shardlog.cluster.client.ProducerRegistry;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.OrderSubjects;
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Permission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
@@ -20,9 +22,13 @@ import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes over, lists and deletes named producers. */
+/** Takes over, lists, assigns and deletes named producers. */
 public final class ProducerEndpoints {
     private static final Duration SHARDS_ANSWER_WITHIN = Duration.ofSeconds(2);
 
@@ -48,18 +54,44 @@ public final class ProducerEndpoints {
                 Permission.WRITE,
                 "DELETE /_log/producers/{name}",
                 operators.order(OrderSubjects::producer, this::delete));
+        routes.addWithBody(
+                Permission.OPERATE,
+                "PUT /_log/producers/{name}/_owner",
+                operators.order(OrderSubjects::producer, this::assign));
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {
+        return metadata.sync().thenApply(state -> {
+            List<String> names = new ArrayList<>();
+            Map<String, String> owners = new TreeMap<>();
+            state.values(ProducerName.PREFIX).forEach((key, stored) -> {
+                names.add(key.substring(ProducerName.PREFIX.length()));
+                String owner = ProducerName.of(stored).owner();
+                if (owner != null) {
+                    owners.put(names.getLast(), owner);
+                }
+            });
+            return Replies.ok(new ProducerList(names, owners));
+        });
+    }
+
+    private ProducerRegistry registryOf(ApiCall call) {
+        return registry.through(command -> operators.commit(call, command), call.caller());
+    }
+
+    private CompletableFuture<Reply> assign(ApiCall call) {
+        String token = JsonBody.parse(call.body(), "token").text("token");
         return metadata.sync()
-                .thenApply(state -> Replies.ok(new ProducerList(state.values(ProducerName.PREFIX).keySet().stream()
-                        .map(key -> key.substring(ProducerName.PREFIX.length()))
-                        .toList())));
+                .thenCompose(state -> {
+                    Revocation.requireToken(state, token);
+                    return registryOf(call).assign(state, call.variable("name"), token);
+                })
+                .thenApply(assigned -> Replies.acknowledged());
     }
 
     private CompletableFuture<Reply> take(ApiCall call) {
         String name = call.variable("name");
-        return registry.through(command -> operators.commit(call, command))
+        return registryOf(call)
                 .take(name)
                 .thenCompose(holder -> progress(name, holder)
                         .thenApply(progress -> Replies.ok(
@@ -69,7 +101,7 @@ public final class ProducerEndpoints {
     /** Only retiring the name is an order. What follows is conditional on that, so it can undo nothing. */
     private CompletableFuture<Reply> delete(ApiCall call) {
         String name = call.variable("name");
-        return registry.through(command -> operators.commit(call, command))
+        return registryOf(call)
                 .retire(name)
                 .thenCompose(retired -> progress(name, retired)
                         .thenApply(progress -> new ProducerList.Deleted(true, progress.sequence(), progress.pending()))

@@ -7,10 +7,12 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.ProducerNames;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -27,6 +29,7 @@ public final class WriteEndpoints {
     private final Metadata metadata;
     private final ClusterCalls cluster;
     private final WriteDeadlines deadlines;
+    private final ProducerNames producers = new ProducerNames();
 
     public WriteEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster) {
         this.loop = loop;
@@ -49,6 +52,12 @@ public final class WriteEndpoints {
                 .run(call.body().length, () -> {
                     requireTimeLeft(deadlineNs);
                     AppendRequest request = AppendRequest.parse(index, call.body());
+                    if (request.epoch() != 0) {
+                        producers.checkHolder(
+                                metadata.state(),
+                                call.caller(),
+                                new ProducerEpoch(request.producer().issuedMicros(), request.epoch()));
+                    }
                     WriteRules.check(request.writes());
                     requireTimeLeft(deadlineNs);
                     return log(new Numbered(

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.ProducerNames;
 import dev.shardlog.cluster.Revocation;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.host.Tokens;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
 import java.security.MessageDigest;
 import java.util.List;
@@ -50,6 +53,7 @@ public final class TokenBook implements Tokens {
 
     private final Predicate<String> isClusterToken;
     private final Metadata metadata;
+    private final ProducerNames producers = new ProducerNames();
 
     public TokenBook(Predicate<String> isClusterToken, Metadata metadata) {
         this.isClusterToken = isClusterToken;
@@ -77,10 +81,18 @@ public final class TokenBook implements Tokens {
                 if (known.expiresAt() != null && metadata.nowMicros() >= known.expiresAt()) {
                     throw new Failure(Failure.Kind.DENIED, "the token '" + known.name() + "' has expired");
                 }
+                if (metadata.mayLackRevocations()) {
+                    throw Failure.retryable("this node is cut off, so it cannot tell whether the token is revoked");
+                }
                 return known;
             }
         }
         throw new Failure(Failure.Kind.DENIED, "the token is wrong or revoked");
+    }
+
+    @Override
+    public void checkHolder(Principal caller, Request.Holder holder) {
+        producers.checkHolder(metadata.state(), caller, new ProducerEpoch(holder.id(), holder.epoch()));
     }
 
     /** Those of all tokens, with the cluster's own. */

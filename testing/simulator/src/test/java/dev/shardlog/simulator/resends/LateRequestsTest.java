@@ -200,6 +200,10 @@ final class LateRequestsTest {
         String forget = "DELETE /_log/producers/stock";
         all.put("PUT /_log/producers/{name}", new Story(doing(), take, doing(take)));
         all.put("DELETE /_log/producers/{name}", new Story(doing(), forget, doing(take)));
+        String give = take + "/_owner {'token':'%s'}";
+        all.put(
+                "PUT /_log/producers/{name}/_owner",
+                new Story(doing(take), give.formatted("feed"), doing(give.formatted("cluster"))));
 
         String pace = "PUT /blue/_settings {'refresh_interval':'%s'}";
         all.put("PUT /{index}/_settings", new Story(doing(), pace.formatted("-1"), doing(pace.formatted("1s"))));

@@ -27,17 +27,21 @@ import org.jspecify.annotations.Nullable;
 final class ResumedLoad {
     private static final ProducerOptions TAKING = ProducerOptions.DEFAULT.withPatience(Loader.PATIENCE);
 
+    /** How many tokens may each have an unfinished load of one file. */
+    private static final int MOST_NAMES = 16;
+
     /** @param resumed how many of the documents an earlier run had loaded */
     record Result(Loader loader, Loader.Progress done, long resumed) {}
 
     private final ShardlogClient client;
     private final IndexMapping target;
     private final String index;
-    private final String name;
+    private final String firstName;
     private final Loader.Listener listener;
     private final Runnable beforeSending;
     private @Nullable SkippedRows skipped;
     private long resumed;
+    private String name;
 
     /**
      * The index must have been read for the last time, since a load into a deleted one of the same name has left nothing.
@@ -57,7 +61,8 @@ final class ResumedLoad {
         this.index = index;
         this.listener = listener;
         this.beforeSending = beforeSending;
-        this.name = "load-" + digest(file, index + "\n" + target.generation());
+        this.firstName = "load-" + digest(file, index + "\n" + target.generation());
+        this.name = firstName;
     }
 
     /** It changes with the file's content, and also when the same content is delivered anew. */
@@ -99,9 +104,23 @@ final class ResumedLoad {
     }
 
     private NamedProducer take() {
-        NamedProducer producer = takeName();
+        NamedProducer producer = takeOwnName();
         beforeSending.run();
         return producer;
+    }
+
+    /** Another token's producer is closed to this one, which then loads the file under the next name. */
+    private NamedProducer takeOwnName() {
+        for (int next = 2; ; next++) {
+            try {
+                return takeName();
+            } catch (Failure refused) {
+                if (refused.kind() != Failure.Kind.DENIED || next > MOST_NAMES) {
+                    throw refused;
+                }
+                name = firstName + "-" + next;
+            }
+        }
     }
 
     private NamedProducer takeName() {

@@ -15,8 +15,10 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Principal.Right;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractMap;
@@ -124,6 +126,36 @@ class ResumedLoadTest {
             assertThat(load(client, interrupted, whole)).as("rows skipped").isOne();
             assertThat(load(client, next, whole)).as("rows skipped").isZero();
         });
+    }
+
+    @Test
+    void anotherTokenLoadsTheFileButCannotWriteAsTheFirstOnesProducer() throws Exception {
+        Path file = Files.createFile(dir.resolve("rows"));
+        OneRow cut = new OneRow(() -> {}, ResumedLoadTest::interrupt);
+        OneRow whole = new OneRow(() -> {}, () -> {});
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop", ""));
+            try (ShardlogClient first = connectAs(client, "first");
+                    ShardlogClient second = connectAs(client, "second")) {
+                assertThatThrownBy(() -> load(first, file, cut)).isInstanceOf(CancellationException.class);
+                assertThatThrownBy(() -> load(second, file, cut)).isInstanceOf(CancellationException.class);
+                assertThat(load(second, file, whole)).as("rows skipped").isOne();
+                assertThat(load(second, file, whole)).as("rows skipped").isZero();
+                assertThat(load(client, file, whole)).as("rows skipped").isOne();
+
+                var feed = await(first.takeProducer("feed", ProducerOptions.DEFAULT));
+                await(client.http().call("PUT", "/_log/producers/feed/_owner", "{\"token\": \"second\"}"));
+                assertThatThrownBy(() -> await(feed.append(1, List.of(Write.delete("shop", "lamp")))))
+                        .hasMessageContaining("belongs to the token 'second'");
+            }
+        });
+    }
+
+    private static ShardlogClient connectAs(ShardlogClient operator, String name) {
+        return ShardlogClient.connect(
+                await(operator.http().routes()).urls().stream().map(URI::create).toList(),
+                await(operator.http().createToken(name, List.of(Right.READ, Right.WRITE)))
+                        .token());
     }
 
     @Test
