@@ -254,11 +254,9 @@ final class DocumentTable implements Documents {
     void remove(int shard, String scope, @Nullable Predicate<Row> chosen) throws IOException {
         last = null;
         long removed = 0;
-        List<Pending> doomed = (scope.equals(Notes.INDEX) ? pending.notes() : pending.all())
-                .stream()
-                        .filter(each -> each.shard == shard && each.row.scope().equals(scope))
-                        .filter(each -> chosen == null || chosen.test(each.row))
-                        .toList();
+        List<Pending> doomed = pending.of(scope, shard).stream()
+                .filter(each -> chosen == null || chosen.test(each.row))
+                .toList();
         for (Pending each : doomed) {
             delete(new Found(each.row, each, null, readBytes));
             removed++;

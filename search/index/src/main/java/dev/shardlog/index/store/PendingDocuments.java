@@ -1,17 +1,18 @@
 package dev.shardlog.index.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.RowMark;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.lucene.internal.hppc.IntLongHashMap;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.FixedBitSet;
@@ -28,6 +29,7 @@ final class PendingDocuments {
     static final class Pending {
         final DocumentKey key;
         final int shard;
+        private final String scope;
         /** Its index's name. */
         final String index;
 
@@ -53,10 +55,16 @@ final class PendingDocuments {
 
         int shownAt;
 
+        /** Its neighbours among those of its scope and shard. */
+        private @Nullable Pending earlier;
+
+        private @Nullable Pending later;
+
         private Pending(DocumentKey key, Row row, byte[] text, long since) {
             this.key = key;
             this.shard = row.shard();
-            this.index = Names.nameOf(row.scope());
+            this.scope = row.scope();
+            this.index = Names.nameOf(scope);
             this.row = row;
             this.text = text;
             this.since = since;
@@ -79,7 +87,8 @@ final class PendingDocuments {
     /** Has a bit for each key, and some more. Most writes are to no pending document, and this tells so without a miss of the cache. */
     private final FixedBitSet maybe = new FixedBitSet(FILTER_BITS);
 
-    private final Set<Pending> notes = new LinkedHashSet<>();
+    /** By scope and shard, the latest document, which leads to the others. */
+    private final Map<String, IntObjectHashMap<Pending>> latest = new HashMap<>();
 
     /** By index and shard, the least {@link Pending#since}. */
     private final Map<String, IntLongHashMap> oldest = new HashMap<>();
@@ -113,17 +122,29 @@ final class PendingDocuments {
         return byKey.values();
     }
 
-    Collection<Pending> notes() {
-        return notes;
+    /** Oldest first. It takes no time for those of other scopes and shards. */
+    List<Pending> of(String scope, int shard) {
+        List<Pending> found = new ArrayList<>();
+        IntObjectHashMap<Pending> byShard = latest.get(scope);
+        for (Pending each = byShard == null ? null : byShard.get(shard); each != null; each = each.earlier) {
+            found.add(each);
+        }
+        return found.reversed();
     }
 
     Pending add(DocumentKey key, Row row, byte[] text, long since) {
         Pending pending = new Pending(key, row, text, since);
-        byKey.put(key, pending);
+        Pending replaced = byKey.put(key, pending);
+        if (replaced != null) {
+            unlink(replaced);
+        }
         byHash.put(halfOf(key.hash()), pending);
         maybe.set(bitOf(key.hash()));
-        if (since == NEVER) {
-            notes.add(pending);
+        Pending earlier = latest.computeIfAbsent(pending.scope, first -> new IntObjectHashMap<>())
+                .put(pending.shard, pending);
+        if (earlier != null) {
+            pending.earlier = earlier;
+            earlier.later = pending;
         }
         count(pending, 1);
         noteSince(pending);
@@ -166,11 +187,29 @@ final class PendingDocuments {
     void remove(Pending pending) {
         byKey.remove(pending.key);
         byHash.remove(halfOf(pending.key.hash()));
-        if (pending.since == NEVER) {
-            notes.remove(pending);
-        }
+        unlink(pending);
         count(pending, -1);
         noteLeaving(pending);
+    }
+
+    private void unlink(Pending pending) {
+        Pending earlier = pending.earlier;
+        Pending later = pending.later;
+        if (earlier != null) {
+            earlier.later = later;
+        }
+        if (later != null) {
+            later.earlier = earlier;
+        } else {
+            IntObjectHashMap<Pending> byShard = requireNonNull(latest.get(pending.scope));
+            if (earlier != null) {
+                byShard.put(pending.shard, earlier);
+            } else if (byShard.remove(pending.shard) != null && byShard.isEmpty()) {
+                latest.remove(pending.scope);
+            }
+        }
+        pending.earlier = null;
+        pending.later = null;
     }
 
     /** Notes that views show more of its writes, though not the last. */
