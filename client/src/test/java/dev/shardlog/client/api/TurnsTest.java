@@ -3,6 +3,7 @@ package dev.shardlog.client.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.runtime.Done;
+import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -59,5 +60,13 @@ class TurnsTest {
         }
         call(10_000);
         assertThat(underWay).hasSize(65);
+    }
+
+    @Test
+    @KnownBug(id = "hang-2010", failsWith = "requests under way")
+    void theBoundHoldsWhenTheOverloadedNodeIsSlow() {
+        overload(5000);
+        turns.excuse(System.nanoTime() + 1);
+        assertThat(underWay.size()).as("requests under way").isLessThanOrEqualTo(1024);
     }
 }

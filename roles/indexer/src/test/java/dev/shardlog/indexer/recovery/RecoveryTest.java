@@ -9,6 +9,8 @@ import dev.shardlog.indexer.segments.SegmentMessages;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.reader.AskProgress;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -413,5 +415,31 @@ class RecoveryTest {
         disk.freeBytes = 0;
         rig.restart(FIRST, disk);
         assertMended(rig);
+    }
+
+    /** Otherwise no feed is slowed, and the backlog that it has to catch up on grows meanwhile. */
+    @Test
+    @KnownBug(id = "hang-2009", failsWith = "the shards that it reports")
+    void anEmptiedIndexerTellsWritersOfItsProgressWhileItBorrowsFiles() {
+        Rig rig = filled(new Rig(1, 1, 2));
+        rig.bucket.objects().remove(snapshot(rig).manifest());
+        AtomicBoolean borrows = new AtomicBoolean();
+        rig.tamper = (from, answer) -> {
+            if (answer instanceof SegmentMessages.Loan && !borrows.getAndSet(true)) {
+                rig.world
+                        .wires()
+                        .setExtraDelay(
+                                message -> Duration.ofMillis(message.from().equals(from) ? 300 : 0));
+            }
+        };
+        rig.restart(FIRST, new MemoryFolders());
+        rig.world.runUntil(Duration.ofMinutes(1), "a loan", borrows::get);
+
+        AskProgress.Report report = rig.world.await(rig.world
+                .start("writer")
+                .network()
+                .call(rig.nodes.get(FIRST).address(), new AskProgress(List.of(0)), Duration.ofSeconds(2)));
+
+        assertThat(report.shards()).as("the shards that it reports").hasSize(1);
     }
 }

@@ -3,10 +3,16 @@ package dev.shardlog.index.files;
 import static dev.shardlog.index.files.SteadyOutput.PIECE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,5 +51,25 @@ class DiskFolderTest {
             assertThat(folder.listAll()).containsExactly("other");
             assertThat(Files.size(other)).isEqualTo(LARGE_BYTES);
         }
+    }
+
+    /** Without that, nearly every indexer replays from a snapshot after a power loss. */
+    @Test
+    @KnownBug(id = "hang-2004", failsWith = "files that reached the disk")
+    void aCheckpointsFilesSurviveAPowerLoss(@TempDir Path home) throws IOException {
+        try (Recording syncs = new Recording();
+                DiskFolder checkpointed = new DiskFolder(home.resolve("partition"))) {
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+            try (IndexOutput out = checkpointed.createOutput("segment", IOContext.DEFAULT)) {
+                out.writeLong(1);
+            }
+            checkpointed.sync(List.of("segment"));
+            syncs.stop();
+            syncs.dump(home.resolve("syncs.jfr"));
+        }
+        assertThat(RecordingFile.readAllEvents(home.resolve("syncs.jfr")))
+                .as("files that reached the disk")
+                .anyMatch(sync -> sync.getString("path").endsWith("segment"));
     }
 }

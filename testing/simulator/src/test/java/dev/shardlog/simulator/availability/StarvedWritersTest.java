@@ -156,6 +156,26 @@ class StarvedWritersTest {
                 .hasSizeLessThan(2);
     }
 
+    @Test
+    @KnownBug(id = "hang-2011", failsWith = "the longest wait")
+    void aZonesReturnKeepsNoWriteWaiting() {
+        start(1, 6);
+        String zone = scene.cluster.state().zoneOf("writer-1");
+        List<String> away = scene.cluster.names(Role.WRITER).stream()
+                .filter(name -> scene.cluster.state().zoneOf(name).equals(zone))
+                .toList();
+        away.forEach(name -> scene.cluster.node(name).kill());
+        scene.until("their shards to leave", () -> away.stream().allMatch(name -> held(name) == 0));
+        away.forEach(scene.cluster::reboot);
+        scene.until("their first shards", () -> away.stream().anyMatch(name -> held(name) > 0));
+        writes.forgetWaits();
+        away.forEach(name -> scene.cluster.node(name).cpu().occupy(STALL.toNanos()));
+        scene.runMillis(4000);
+        assertThat(writes.longestWait(scene.clients.allShards()))
+                .as("the longest wait")
+                .isLessThan(ofMillis(250));
+    }
+
     private void delayAppends(Predicate<String> ofWriters) {
         scene.world
                 .wires()

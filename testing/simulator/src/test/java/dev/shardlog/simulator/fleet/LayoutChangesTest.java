@@ -16,6 +16,7 @@ import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimConsumer;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
@@ -274,5 +275,30 @@ final class LayoutChangesTest {
         shop.expect(6, 2);
         shop.audit();
         shop.assertNothingIsLeftOver();
+    }
+
+    @Test
+    @KnownBug(id = "hang-2012", failsWith = "the partition's indexers")
+    void aPartitionLeavesStarvedMachinesForIdleOnes() {
+        World world = new World(1);
+        world.wires().skipEncoding();
+        SimCluster cluster = new SimCluster(
+                world, new SimCluster.Shape(2, 1, 1, 1, 3, 1, 4, Duration.ofMinutes(1)), SimCluster.BROKERS, 3);
+        cluster.awaitGreen();
+        world.await(new Clients(cluster).commit(new SettingsCommand.Configure(null, null, 2, 1)));
+        world.runFor(Duration.ofSeconds(2));
+        cluster.awaitGreen();
+        List<String> starved = cluster.state().layout().replicasOf(0);
+        assertThat(starved).hasSize(2);
+
+        for (int tenth = 0; tenth < 1200; tenth++) {
+            starved.forEach(name ->
+                    cluster.node(name).cpu().occupy(Duration.ofMillis(95).toNanos()));
+            world.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.state().layout().replicasOf(0))
+                .as("the partition's indexers after two minutes")
+                .anyMatch(name -> !starved.contains(name));
     }
 }
