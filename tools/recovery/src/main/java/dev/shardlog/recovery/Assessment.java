@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.backends.Shortfall;
+import dev.shardlog.documents.mapping.RecoveredNames.Damage;
 import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -106,6 +107,13 @@ record Assessment(
                 || !missingBrokers().isEmpty()
                 || !witnessesOfLostDebt().isEmpty();
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
+    }
+
+    Damage damage() {
+        if (!archived || left) {
+            return Damage.LOG_AND_SNAPSHOTS;
+        }
+        return missingBrokers().isEmpty() && givenUpShards().isEmpty() ? Damage.NONE : Damage.LOG;
     }
 
     /** Where the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. Only the rebuilds show whether the brokers' copy in the bucket counts. */

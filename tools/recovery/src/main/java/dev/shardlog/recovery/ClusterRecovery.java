@@ -172,7 +172,7 @@ public final class ClusterRecovery {
         String event = "recovered version " + found.version() + " from " + assessment.source()
                 + (assessment.shardsNeedingGap().isEmpty() ? "" : ", and accepted a loss");
         Command names = RecoveredNames.command(
-                jump, new ProducerId(nowMicros, loop.random().nextLong()), assessment.lostDrops());
+                jump, new ProducerId(nowMicros, loop.random().nextLong()), assessment.lostDrops(), assessment.damage());
         KnownEnds ends = nodesDisks().map(NodeReport.Stored::ends).reduce(KnownEnds.NONE, KnownEnds::max);
         ClusterState first = jump.firstState(
                 new Command.Signed("recover", nowMicros, new Command.Noted(event, names)),

@@ -234,7 +234,10 @@ public final class MirrorPromotion {
         TimelineJump jump = promotion.jumpTo(timeline, loop.random().nextLong());
         // A deletion may have begun between the mark's state and its ends.
         Command names = RecoveredNames.command(
-                jump, new ProducerId(nowMicros, loop.random().nextLong()), RecoveredNames.LostDrops.ANYWHERE);
+                jump,
+                new ProducerId(nowMicros, loop.random().nextLong()),
+                RecoveredNames.LostDrops.ANYWHERE,
+                found.lacking().isEmpty() ? RecoveredNames.Damage.NONE : RecoveredNames.Damage.LOG_AND_SNAPSHOTS);
         String event = "promoted a mirror that was whole as of " + instantOf(mark);
         ClusterState first =
                 promotion.firstState(jump, new Command.Signed("promote", nowMicros, new Command.Noted(event, names)));

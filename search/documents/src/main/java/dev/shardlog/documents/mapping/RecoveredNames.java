@@ -13,7 +13,9 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What a recovery of the metadata changes of the names.
@@ -34,18 +36,29 @@ public final class RecoveredNames {
         ANYWHERE
     }
 
+    /** What may be missing of all that was there when the recovered state was made. */
+    public enum Damage {
+        NONE,
+        /** Part of the log. Snapshots have every drop whose {@link Deletion} is off the record. */
+        LOG,
+        LOG_AND_SNAPSHOTS
+    }
+
     private RecoveredNames() {}
 
     /**
      * Clients may know later aliases, so their version jumps. The log may have first writes whose index was not archived.
-     * A shard whose drop lay in a gap would stay in the deleted
-     * generation, so each name's last drop is then logged again.
+     * A name's last drop is logged again only if it may lie in a gap, since a consumer that began after the first takes the second
+     * for news.
      */
-    public static Command.Put command(TimelineJump jump, ProducerId dropper, LostDrops drops) {
+    public static Command.Put command(TimelineJump jump, ProducerId dropper, LostDrops drops, Damage damage) {
         ClusterState found = jump.found();
         Map<String, byte[]> writes = new TreeMap<>();
         writes.put(AliasHistory.VERSION, Wire.encode(AliasHistory.storedVersion(found) + jump.step()));
         writes.put(Creations.COMPLETE, Wire.encode(false));
+        Set<String> recorded = Deletion.all(found).values().stream()
+                .flatMap(deletion -> deletion.generations().keySet().stream())
+                .collect(Collectors.toSet());
         for (String name : Names.all(found)) {
             int generation = Names.of(found, name).generation();
             Stored unfinished = found.values().get(Names.CLEARING + name);
@@ -55,7 +68,16 @@ public final class RecoveredNames {
                         Wire.decode(unfinished.bytes(), ProducerId.class).issuedMicros();
                 writes.putAll(Retirement.once(found, Names.scope(name, generation - 1), beganMicros));
             }
-            if (!jump.gaps().isEmpty() && generation > 0) {
+            boolean mayLackDrop = unfinished != null
+                    || switch (damage) {
+                        case NONE -> false;
+                        // While the deleted index's mapping is kept, a restore may begin before its drop.
+                        case LOG ->
+                            recorded.contains(name)
+                                    || found.values().containsKey(Names.RETIRED + Names.scope(name, generation - 1));
+                        case LOG_AND_SNAPSHOTS -> true;
+                    };
+            if (!jump.gaps().isEmpty() && generation > 0 && mayLackDrop) {
                 writes.put(Names.CLEARING + name, Wire.encode(dropper));
             }
         }

@@ -157,6 +157,29 @@ class MirroredIndexesTest {
     }
 
     @Test
+    void aPromotionRepeatsNoDrop() {
+        begin(Duration.ofHours(1));
+        scene.ask("PUT /shop/_doc/deleted", "{}");
+        scene.ask("DELETE /shop", "");
+        scene.ask("PUT /shop/_doc/kept", "{}");
+        mirror.awaitWhole();
+
+        JobScene promoted = promote();
+        promoted.ask("PUT /shop/_doc/new?refresh=true", "{}");
+
+        assertThat(promoted.ask("GET /shop/_search", "").at("/hits/hits").findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("kept", "new");
+        assertThat(promoted.cluster.state().shards())
+                .flatMap(shard -> promoted.ask(
+                                "GET /_log/shards/" + shard.number() + "/records?from="
+                                        + shard.chain().gaps().getLast().to(),
+                                "")
+                        .findValuesAsString("op"))
+                .contains("upsert")
+                .doesNotContain("drop");
+    }
+
+    @Test
     void snapshotsStandInForTheLogThatCleanupHasTakenAndOldOnesGo() {
         begin(Duration.ofSeconds(1));
         feedThereAndBack();
