@@ -159,6 +159,7 @@ public final class Archiver {
         return stored == null
                 || !archived.covers(Math.max(ArchiveState.namesVersion(state), ArchiveState.debt(state)))
                 || !stored.state().values(ProducerName.PREFIX).equals(state.values(ProducerName.PREFIX))
+                || !stored.state().history().equals(state.history())
                 || !AddedBrokers.waiting(state).isEmpty()
                 || !incarnations(stored.state()).equals(incarnations(state));
     }

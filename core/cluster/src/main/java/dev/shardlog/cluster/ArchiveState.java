@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Wire;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +29,8 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
     private static final String NAMES_KEY = ValueKey.ARCHIVE_NAMES.text();
     private static final Claim UNCLAIMED = new Claim(0, "", 0, 0);
 
-    private static final List<String> NAME_PREFIXES =
-            ValueKey.with(ValueKey.Trait.DECIDES_ANSWERS).map(ValueKey::text).toList();
+    private static final List<ValueKey> DECIDING =
+            Arrays.stream(ValueKey.values()).filter(ValueKey::decidesAnswers).toList();
 
     public static ArchiveState of(ClusterState state) {
         Stored stored = state.values().get(KEY);
@@ -48,7 +49,7 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
         return state.versionOf(DEBT_KEY);
     }
 
-    /** The latest version that has changed an index, a field, an alias, a shortage, a token, a setting or who consumes, since the archive began. */
+    /** The latest version that has changed an index, a field, an alias, a shortage, a template, a token, a setting, the format or who consumes, since the archive began. */
     public static long namesVersion(ClusterState state) {
         return state.versionOf(NAMES_KEY);
     }
@@ -80,6 +81,7 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
         ClusterState before = draft.before;
         ClusterState after = draft.finish();
         if ((differInNames(before, after)
+                        || before.format() != after.format()
                         || differInConsumers(before, after)
                         || differInSettings(before.settings(), after.settings()))
                 && isKept(before)) {
@@ -93,8 +95,11 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
     @SuppressWarnings("ReferenceEquality") // States share what has not changed.
     private static boolean differInNames(ClusterState before, ClusterState after) {
         return before.values() != after.values()
-                && NAME_PREFIXES.stream()
-                        .anyMatch(prefix -> !before.values(prefix).equals(after.values(prefix)));
+                && DECIDING.stream()
+                        .map(ValueKey::text)
+                        .anyMatch(key -> key.endsWith("/")
+                                ? !before.values(key).equals(after.values(key))
+                                : before.versionOf(key) != after.versionOf(key));
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -1,17 +1,42 @@
 package dev.shardlog.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.loglet.Registry.Liveness;
 import java.util.List;
 import java.util.Optional;
 
 /** Which backends rest on the bundled object store, and whether that can serve them. */
 public final class BundledStore {
+    /** The level from which the metadata has the store's addresses. */
+    static final int LEVEL = 6;
+
+    private static final String ADDRESSES = ValueKey.BUNDLED_ADDRESSES.text();
+
     private BundledStore() {}
+
+    /** What tells the metadata at which addresses the store serves its bucket, unless it knows or cannot yet take that. */
+    public static Optional<Command> announce(ClusterState state, List<String> addresses) {
+        return state.format() < LEVEL || state.values().containsKey(ADDRESSES)
+                ? Optional.empty()
+                : Optional.of(Command.Put.replacing(
+                        state, ADDRESSES, String.join("\n", addresses).getBytes(UTF_8)));
+    }
+
+    /** Whether {@code move-bucket} is known to have taken the cluster elsewhere. */
+    static boolean wasLeft(ClusterState state) {
+        Stored addresses = state.values().get(ADDRESSES);
+        return addresses != null
+                && new String(addresses.bytes(), UTF_8)
+                        .lines()
+                        .anyMatch(address -> state.values().containsKey(ValueKey.FORMER_BUCKETS.text() + address));
+    }
 
     /** The store takes one access key, so a backend whose services all use others has an outside bucket. */
     public static boolean holds(ClusterState state, String backend) {
         if (state.backend(backend).servedBy() != Role.OBJECT_LOG
-                || state.settings().expected(Role.OBJECT_STORE).isEmpty()) {
+                || state.settings().expected(Role.OBJECT_STORE).isEmpty()
+                || wasLeft(state)) {
             return false;
         }
         List<Long> taken =

@@ -155,9 +155,13 @@ public final class Roster {
                             + " members; add another first, or start " + name + " again with an empty disk");
                 }
             }
-            case OBJECT_STORE ->
-                throw Failure.invalid("the number of nodes with the role " + role.label()
-                        + " is fixed; replace one by starting it with an empty disk");
+            case OBJECT_STORE -> {
+                if (!BundledStore.wasLeft(state)) {
+                    throw Failure.invalid("the number of nodes with the role " + role.label()
+                            + " is fixed; replace one by starting it with an empty disk. They can be removed once"
+                            + " 'move-bucket' has left them, and one of them has run at format " + BundledStore.LEVEL);
+                }
+            }
             case BROKER, OBJECT_LOG -> {
                 String backend = member == null ? "" : member.backend();
                 long left = others.stream()

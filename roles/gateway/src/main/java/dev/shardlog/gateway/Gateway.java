@@ -337,9 +337,7 @@ public final class Gateway implements HttpServer.Handler {
         long arrivedAt = metadata.state().version();
         return (match.permission() == WRITE ? admitWrite(arrival) : Done.now())
                 .thenCompose(admitted -> match.answer().get())
-                .thenCompose(reply -> changesNames(match) || changesConsumersOrSettings(match)
-                        ? archive.beforeAnswer(arrivedAt).thenApply(archived -> reply)
-                        : completedFuture(reply))
+                .thenCompose(reply -> awaitArchive(match, arrivedAt).thenApply(archived -> reply))
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
                 .thenApply(reply -> {
                     long tookNs = loop.nowNs() - startedNs;
@@ -372,9 +370,9 @@ public final class Gateway implements HttpServer.Handler {
                 : reply;
     }
 
-    /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */
+    /** Indexes, mappings and aliases. A document's outcome waits at its indexer, where that cannot fail the write. */
     private static boolean changesNames(RouteTable.Match match) {
-        return (match.permission() == WRITE || match.permission() == OPERATE)
+        return match.permission() == WRITE
                 && (match.route().contains("/_log/mappings/")
                         || Stream.of(
                                         "/_append",
@@ -389,12 +387,15 @@ public final class Gateway implements HttpServer.Handler {
                                 .noneMatch(match.route()::contains));
     }
 
-    private static boolean changesConsumersOrSettings(RouteTable.Match match) {
-        return (match.route().contains("/_log/consumers/") && !match.route().endsWith("/_commit"))
-                || (match.permission() == OPERATE
-                        && (match.route().endsWith("/_log/settings")
-                                || match.route().endsWith("/_cluster/mirror")
-                                || match.route().contains("/_log/jobs/")));
+    private CompletableFuture<Done> awaitArchive(RouteTable.Match match, long arrivedAt) {
+        if (match.permission() == OPERATE && !match.route().startsWith("GET ")) {
+            return archive.beforeOperatorsAnswer(arrivedAt);
+        }
+        return changesNames(match) || changesConsumers(match) ? archive.beforeAnswer(arrivedAt) : Done.now();
+    }
+
+    private static boolean changesConsumers(RouteTable.Match match) {
+        return match.route().contains("/_log/consumers/") && !match.route().endsWith("/_commit");
     }
 
     private Failure explained(Permission permission, Failure failure) {

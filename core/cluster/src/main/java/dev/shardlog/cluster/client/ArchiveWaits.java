@@ -3,11 +3,13 @@ package dev.shardlog.cluster.client;
 import dev.shardlog.cluster.ArchiveCommand;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.HistoryEvent;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,15 +22,39 @@ public final class ArchiveWaits {
     private final Metadata metadata;
     private final NavigableMap<Long, CompletableFuture<Done>> waiting = new TreeMap<>();
 
-    /** The answers that wait for one change of the names share one attempt. */
-    private long namesVersion;
+    private final SharedWait names = new SharedWait();
+    private final SharedWait orders = new SharedWait();
 
-    private CompletableFuture<Done> namesSettled = Done.now();
+    /** The history as this node last saw it, and the first version that it saw it in. */
+    private List<HistoryEvent> history = List.of();
+
+    private long historyVersion;
+
+    /** The answers that wait for one change share one attempt. */
+    private final class SharedWait {
+        private long awaited;
+        private CompletableFuture<Done> settled = Done.now();
+
+        CompletableFuture<Done> await(long version, long arrivedAt) {
+            if (version != awaited) {
+                awaited = version;
+                settled = archivedOrOwed(version);
+            }
+            return settled.exceptionally(error -> {
+                if (version > arrivedAt) {
+                    throw Failure.unknown("the request may rest on metadata that could not be archived: "
+                            + Failure.of(error).getMessage());
+                }
+                return Done.DONE;
+            });
+        }
+    }
 
     public ArchiveWaits(Loop loop, Metadata metadata) {
         this.loop = loop;
         this.metadata = metadata;
         metadata.onChange(() -> {
+            followHistory();
             while (!waiting.isEmpty() && isArchived(waiting.firstKey())) {
                 waiting.pollFirstEntry().getValue().complete(Done.DONE);
             }
@@ -67,18 +93,26 @@ public final class ArchiveWaits {
      * @param arrivedAt this node's version of the metadata when the request came
      */
     public CompletableFuture<Done> beforeAnswer(long arrivedAt) {
-        long version = ArchiveState.namesVersion(metadata.state());
-        if (version != namesVersion) {
-            namesVersion = version;
-            namesSettled = archivedOrOwed(version);
+        return names.await(ArchiveState.namesVersion(metadata.state()), arrivedAt);
+    }
+
+    /**
+     * As {@link #beforeAnswer}, and also for the latest order in the history. A switch, a drain or a removal decides no write's outcome,
+     * so only operators wait for it.
+     */
+    public CompletableFuture<Done> beforeOperatorsAnswer(long arrivedAt) {
+        followHistory();
+        long version = Math.max(historyVersion, ArchiveState.namesVersion(metadata.state()));
+        return orders.await(version, arrivedAt);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
+    private void followHistory() {
+        ClusterState state = metadata.state();
+        if (state.history() != history && !state.history().equals(history)) {
+            historyVersion = state.version();
         }
-        return namesSettled.exceptionally(error -> {
-            if (version > arrivedAt) {
-                throw Failure.unknown("the request may rest on metadata that could not be archived: "
-                        + Failure.of(error).getMessage());
-            }
-            return Done.DONE;
-        });
+        history = state.history();
     }
 
     private boolean isArchived(long version) {

@@ -78,6 +78,7 @@ final class ArchiveWaitsTest {
             PUT /shop/_doc/2 | {"color":"red"}                                    | fields/
             POST /_aliases   | {"actions":[{"add":{"index":"shop","alias":"a"}}]} | names/
             DELETE /shop     | ''                                                 | names/
+            PUT /_index_template/t | {"index_patterns":["t*"]}                    | templates/
             PUT /_tokens/app | {"rights":["read"]}                                | token/
             """)
     void aChangeOfNamesIsArchivedBeforeItIsAnswered(String route, String body, String prefix) {

@@ -20,6 +20,7 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.StoppedCluster;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -285,6 +287,27 @@ public final class ClusterRecoveryTest {
         assertThat(stopped.recover(ANY_LOSS).gap()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PUT /_index_template/prices          | {"index_patterns":["prices*"]}
+            PUT /_log/settings                   | {"compression":"false"}
+            PUT /_log/settings                   | {"object_log":"thrifty"}
+            PUT /_log/settings                   | {"zone_reads":"writers"}
+            PUT /_log/backends/objects/_fallback | {"excluded":true}
+            POST /_log/switch                    | {"to":"brokers"}
+            """)
+    void anOrderDuringAnOutageOfTheBucketIsNotLostInSilence(String route, String body) {
+        Scene scene = written(route.endsWith("/switch") ? OBJECTS : BROKERS, 2);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        new Http(scene.cluster, "shop").persist(route, body, answer::complete);
+        assertThat(scene.world.await(answer).status()).isIn(200, 202);
+        scene.runMillis(1000);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        outage.lift();
+        assertRefuses(scene, stopped, NO_LOSS, "while the archive could not be written");
+    }
+
     @Test
     void oneMembersDiskMakesUpForSuchAnOutage() {
         Scene scene = written(BROKERS, 2);
@@ -330,6 +353,49 @@ public final class ClusterRecoveryTest {
         assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
                 .containsExactlyInAnyOrderElementsOf(deletedFirst ? List.of("kept", "new") : List.of("new"));
         ApiClients.requireAgreement(shop, 0);
+    }
+
+    @Test
+    void aGapAfterAWholeLogRepeatsNoDrop() {
+        Scene scene = written(BROKERS, 1);
+        Http shop = remakeAnIndex(scene);
+
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        assertThat(stopped.recover(ANY_LOSS).gap()).isTrue();
+        start(scene, stopped);
+
+        assertNoDropAfterTheGap(scene, shop);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-2270", failsWith = "the log after the gap")
+    void aRecentDropThatHasOutlivedTheBrokersIsNotRepeated() {
+        Scene scene = written(OBJECTS, 1);
+        Http shop = remakeAnIndex(scene);
+
+        recoverFromTheBucketAlone(scene);
+
+        assertNoDropAfterTheGap(scene, shop);
+    }
+
+    private static Http remakeAnIndex(Scene scene) {
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /products/_doc/deleted", "{}");
+        shop.await("DELETE /products", "");
+        shop.await("PUT /products/_doc/kept", "{}");
+        scene.runMillis(3000);
+        return shop;
+    }
+
+    private static void assertNoDropAfterTheGap(Scene scene, Http shop) {
+        shop.await("PUT /products/_doc/new?refresh=true", "{}");
+        assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("kept", "new");
+        long from = scene.cluster.state().shard(0).chain().gaps().getLast().to();
+        assertThat(shop.await("GET /_log/shards/0/records?from=" + from, "").findValuesAsString("op"))
+                .as("the log after the gap")
+                .contains("upsert")
+                .doesNotContain("drop");
     }
 
     @Test

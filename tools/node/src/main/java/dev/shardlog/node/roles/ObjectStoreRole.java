@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Impose;
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
@@ -11,11 +12,14 @@ import dev.shardlog.objectstore.ObjectStore;
 import dev.shardlog.objectstore.StoreTuning;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 
-/** A process of the bundled store. It joins the cluster only to be seen in its health. */
+/** A process of the bundled store. It joins the cluster only to be seen in its health, and to say where it serves. */
 final class ObjectStoreRole {
+    private static final Duration ANNOUNCE_PERIOD = Duration.ofSeconds(2);
+
     private ObjectStoreRole() {}
 
     static void start(Node node, Host host) {
@@ -41,5 +45,12 @@ final class ObjectStoreRole {
                 host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
         node.serveHttp(host, ObjectStore.HTTP_LIMITS, store.handler());
         host.joinReporting(store::condition);
+        host.loop()
+                .every(
+                        ANNOUNCE_PERIOD,
+                        () -> BundledStore.announce(
+                                        host.metadata().state(), node.bucket().addresses())
+                                .ifPresent(command ->
+                                        host.loop().detach(host.metadata().commit(command))));
     }
 }
