@@ -9,6 +9,6 @@
 **Fix.** It compares the documents with the rows. If most of a batch differs, and the log shows that such a document was last replaced whole, the load starts over.
 Starting over on any difference was not taken: under a feed of prices no load would resume, and each rerun would undo the feed's writes.
 
-**Cost.** A resumed load reads the sources that it skips. A few replaced documents stay, as they would had the load not been interrupted.
+**Cost.** A resumed load reads the sources that it skips. A few documents that clients have replaced stay, as they would had the load not been interrupted. For a few from another load, see [loss-2300](loss-2300.md).
 
 **Test.** `ResumedLoadTest.rowsThatWereAmendedSinceStayAndThoseThatWereLoadedOverAreLoadedAgain`.

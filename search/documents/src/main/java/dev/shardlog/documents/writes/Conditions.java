@@ -173,6 +173,12 @@ public record Conditions(
                 .on(write);
     }
 
+    /** Whether it has a scope, as only the writes of {@code load} and those by query do. */
+    public static boolean isConfined(Write write) {
+        Conditions own = decode(write);
+        return own != null && own.scope != null;
+    }
+
     /** The scope of a write that follows an alias, and must not make an index of its name once it is gone. */
     public static String anyIndexBut(String name) {
         return ANY_BUT + name;

@@ -31,7 +31,7 @@ final class CsvObjects {
             int from = 0;
             // Beyond the limit on nesting, a row is rejected whatever its shape.
             for (int depth = 0, dot = field.indexOf('.');
-                    dot >= 0 && depth <= Limits.DOCUMENT_DEPTH;
+                    dot >= 0 && depth <= Limits.DOCUMENT_DEPTH && !isProse(field, dot);
                     depth++, dot = field.indexOf('.', from)) {
                 Member object = objects.get(field.substring(0, dot));
                 if (object == null) {
@@ -44,6 +44,11 @@ final class CsvObjects {
             }
             around.add(new Member(field.substring(from), column, List.of()));
         }
+    }
+
+    /** Programs know a column such as {@code No. of items} by its whole name, which an {@code _update} keeps as one key. */
+    private static boolean isProse(String field, int dot) {
+        return field.startsWith(". ", dot) || field.startsWith(" .", dot - 1);
     }
 
     /** Writes a row's members. An object with no filled cell is left out. */

@@ -28,10 +28,9 @@ final class EarlierRun {
 
     private static final int MOST_REJECTIONS = 100_000;
 
-    private static final int SAMPLED_WRITES = 8;
-
     private final IndexMapping target;
     private final DryRun judge;
+    private final ReplacedRows replaced;
     private final StallWatch stalls = new StallWatch(Loader.PATIENCE, System::nanoTime);
     private final ResumedAppend batches;
 
@@ -43,6 +42,7 @@ final class EarlierRun {
     private EarlierRun(NamedProducer producer, IndexMapping target) {
         this.target = target;
         this.judge = new DryRun(target.mapping(), new PrintWriter(Writer.nullWriter()));
+        this.replaced = new ReplacedRows(target);
         this.batches = ResumedAppend.to(producer, stalls);
     }
 
@@ -73,7 +73,9 @@ final class EarlierRun {
             unchecked.clear();
         }
         if (batches.hasCaughtUp()) {
-            throw Failure.conflict("the earlier run ends here").as(CAUGHT_UP);
+            throw replaced.haveAnyFromAnotherLoad()
+                    ? lacksRows()
+                    : Failure.conflict("the earlier run ends here").as(CAUGHT_UP);
         }
         return completedFuture(Rejections.NONE);
     }
@@ -95,7 +97,7 @@ final class EarlierRun {
             held = ids.stream().noneMatch(onRecord::contains)
                     && documents.stream()
                             .allMatch(document -> document.path("found").asBoolean(false))
-                    && !wereLoadedOver(rows, documents);
+                    && !replaced.areMostOf(rows, documents);
         } catch (Failure refused) {
             throw refused.isTransient()
                     ? refused
@@ -103,20 +105,12 @@ final class EarlierRun {
                             .as(UNUSABLE);
         }
         if (!held) {
-            throw Failure.conflict("the index may lack rows that the earlier run had sent")
-                    .as(UNUSABLE);
+            throw lacksRows();
         }
     }
 
-    /** Clients' later writes stay, as in a load that was not interrupted. But if most of a batch has been replaced, another catalog has come. */
-    private boolean wereLoadedOver(List<Write> rows, List<JsonNode> documents) {
-        List<JsonNode> changed = IntStream.range(0, rows.size())
-                .filter(row -> !Loader.creates(rows.get(row)) && !IndexMapping.holds(documents.get(row), rows.get(row)))
-                .mapToObj(documents::get)
-                .toList();
-        int step = Math.max(1, changed.size() / SAMPLED_WRITES);
-        return 2 * changed.size() > rows.size()
-                && IntStream.iterate(0, at -> at < changed.size(), at -> at + step)
-                        .anyMatch(at -> target.mayHaveBeenReplaced(changed.get(at)));
+    private static Failure lacksRows() {
+        return Failure.conflict("the index may lack rows that the earlier run had sent")
+                .as(UNUSABLE);
     }
 }

@@ -14,7 +14,7 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Effects;
-import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -163,21 +164,21 @@ final class IndexMapping {
         }
     }
 
-    /** Whether the last write of a document that {@link #get} gave has replaced it whole, or is too old to tell. */
-    boolean mayHaveBeenReplaced(JsonNode document) {
+    /** The last write of a document that {@link #get} gave. Empty if it is too old to tell. */
+    Optional<LogRecord> lastWriteOf(JsonNode document) {
         Write any = Write.delete(
                 document.path("_index").asString(), document.path("_id").asString());
         try {
             return persist(patience, () -> {
                 int shard = any.shard(await(api.routes()).shards());
                 return await(api.read(shard, document.path("_seq_no").asLong(), 1, Duration.ZERO)).records().stream()
-                        .allMatch(record -> record.write().op() == Op.UPSERT);
+                        .findFirst();
             });
         } catch (Failure refused) {
             if (refused.kind() != Failure.Kind.GONE) {
                 throw refused;
             }
-            return true;
+            return Optional.empty();
         }
     }
 

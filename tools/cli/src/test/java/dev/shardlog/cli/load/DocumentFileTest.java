@@ -329,6 +329,14 @@ class DocumentFileTest {
                         "b {'id':'b','price':{'usd':12},'title':'pan'}");
     }
 
+    /** See wrong-2301. */
+    @Test
+    void aPeriodBesideASpaceMakesNoObject() throws IOException {
+        String export = "id,No. of items,size.max. cm,size.min\na,4,3,2\n";
+        assertThat(read("f.csv", export.getBytes(UTF_8)))
+                .containsExactly("a {'id':'a','No. of items':4,'size':{'max. cm':3,'min':2}}");
+    }
+
     @Test
     void aGzippedFileWithLongFirstLinesReadsAsThePlainOneDoes() throws IOException {
         String names =

@@ -194,6 +194,34 @@ class ResumedLoadTest {
         });
     }
 
+    /** See loss-2300. */
+    @Test
+    void aLoadStartsOverIfAnotherHasReplacedOneRowButNotForItsOwnRepeatsOrAClientsWrite() throws Exception {
+        Path file = Files.writeString(
+                dir.resolve("tuesday.jsonl"),
+                IntStream.range(0, 10)
+                        .mapToObj(row -> "{\"id\": %d, \"price\": %d}\n".formatted(row % 9, row))
+                        .collect(Collectors.joining()));
+        Path other = Files.writeString(dir.resolve("monday.jsonl"), "{\"id\": 4, \"price\": 99}\n");
+        DocumentFile rows = new DocumentFile(file, ReadOptions.DEFAULT);
+        OneRow interrupting = new OneRow(() -> {}, ResumedLoadTest::interrupt);
+        OneRow whole = new OneRow(() -> {}, () -> {});
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop", ""));
+            assertThatThrownBy(() -> load(client, file, rows, interrupting)).isInstanceOf(CancellationException.class);
+            await(client.http().call("PUT", "/shop/_doc/3", "{\"price\": 77}"));
+            assertThat(load(client, file, rows, whole)).as("rows skipped").isEqualTo(10);
+
+            assertThatThrownBy(() -> load(client, file, rows, interrupting)).isInstanceOf(CancellationException.class);
+            load(client, other, new DocumentFile(other, ReadOptions.DEFAULT), whole);
+            load(client, file, rows, whole);
+            assertThat(await(client.http().call("GET", "/shop/_source/4", ""))
+                            .path("price")
+                            .asInt())
+                    .isEqualTo(4);
+        });
+    }
+
     @Test
     void rowsWithARejectionOnRecordAreLoadedAgainThoughTheirIdsExist() throws Exception {
         Path file = Files.createFile(dir.resolve("rows"));
