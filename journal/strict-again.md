@@ -57,3 +57,8 @@ Twelve runs of its cases on three starved cores passed, about half with nodes pa
 
 `RunTest` failed once in a full run, with every promise about data kept. To pick a shard's broker, `bench` read the metadata once, with 2 s to wait, and on full cores got no answer. So two faults were never applied.
 It now insists on that read, and a fault that needs a saved disk waits for the copy. The test is unchanged.
+
+## `SwitchTrapsTest`'s messages from an earlier round
+
+It failed now and then, when a change moved its random numbers, because no command that clears shards was among those held. Its held appends can make the shards fall back to objects before the order.
+The switch is then over at once, and the holding stopped before the coordinator had acted. It now holds until that command has come. Its seed, load and assertions are as before.

@@ -244,7 +244,9 @@ class SwitchTrapsTest {
                                 || scene.world.random().nextInt(20) == 0));
         scene.runMillis(4000);
         scene.switchTo(OBJECTS);
-        scene.until("over a hundred requests are held", () -> late.hits() > 100);
+        scene.until(
+                "over a hundred requests are held, and one that clears shards",
+                () -> late.hits() > 100 && kinds.contains(OrderCommand.Clear.class));
         late.stopMatching();
         scene.runMillis(4000);
         scene.switchTo(BROKERS);
