@@ -16,7 +16,6 @@ The writer had the same mistake three times. It asked only whether any room was 
 
 **Cost.** A merge goes through a changed list of keywords about nine times more. At 256 MiB a merge joins at most 1.4 million documents, and at 1 GiB 6.5 million, where the format allows 8.4. A change of a column that is larger than the budget costs what new text does.
 
-**A test that passed by its phase.** `FollowingTest.aFollowerThatHasFallenBehindCatchesUpThoughItsBufferIsSmall` then read 1,512 ms against 1,500, at its one instant. That lag rises and falls between 80 and 1,550 ms, and passed 1,500 before this fix too, in two seeds of three.
-Letting small columns pass the budget, and less patience in a full follower, left the peaks where they were, and were not kept. The test now takes 40 readings, from ten seconds sooner: three in four must be under 1,500 ms, and all under 2,000.
+**A test that then failed.** `FollowingTest.aFollowerThatHasFallenBehindCatchesUpThoughItsBufferIsSmall` read 1,512 ms against 1,500. The cause was older: [hang-2310](hang-2310.md).
 
 **Tests.** `LongListsTest`, and `StoreMemoryTest.aShortChangeOfLongListsStaysWithinTheBudget`.

@@ -287,6 +287,11 @@ public final class Replica implements LocalCopy {
         return full || shortOfHeap || pendingBytes >= mostPendingBytes();
     }
 
+    @Override
+    public boolean isJammed() {
+        return !applying && !installing && pendingBytes >= Math.min(2 * bufferBytes, memory.mostPendingBytes());
+    }
+
     /** Whether pending text has taken three quarters of its room. */
     public boolean isShortOfRoom() {
         return pendingBytes > Math.min(mostPendingBytes(), memory.mostPendingBytes()) / 4 * 3;

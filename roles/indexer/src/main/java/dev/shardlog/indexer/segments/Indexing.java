@@ -159,8 +159,11 @@ public final class Indexing {
                 && !Positions.reach(status.applied(), copy.applied());
         // A fit leader's segments are too far ahead of it, and a wait for each buffer could keep it behind for good.
         boolean outrun = status != null && status.fitness() == Fitness.FIT && copy.isBehind() && copy.isFull();
+        // The segments wait for the log, and the log for room that only a segment can make.
+        boolean deadlocked = copy.isJammed() && intake.isAheadOfCopy();
         boolean late = !overloaded
                 && (outrun
+                        || deadlocked
                         || (age.compareTo(patience) > 0 && pending.hasStalled(patience))
                         || loop.hasBeenAwake(roomyAwakeNs, patience))
                 && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());

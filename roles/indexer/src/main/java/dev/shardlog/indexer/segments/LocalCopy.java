@@ -24,6 +24,9 @@ public interface LocalCopy {
     /** Whether it has stopped reading ahead in the log, until some pending text is in a segment. */
     boolean isFull();
 
+    /** Whether it has so much pending text that it applies nothing, even for a segment that has arrived, and is installing none. */
+    boolean isJammed();
+
     boolean hasCaughtUp();
 
     boolean isBehind();

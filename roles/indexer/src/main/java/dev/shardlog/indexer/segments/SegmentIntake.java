@@ -110,6 +110,13 @@ final class SegmentIntake {
                 || waiting.stream().anyMatch(arrived -> arrived.offer().fresh());
     }
 
+    /** Whether fresh segments have arrived, and none will be installed unless this copy applies more of the log. */
+    boolean isAheadOfCopy() {
+        return installingFresh == 0
+                && !Positions.reach(copy.applied(), reach())
+                && transfers.values().stream().noneMatch(begun -> begun.turn() == Turn.FRESH);
+    }
+
     /** How far the oldest fresh segment that waits needs the log applied. */
     long[] reach() {
         return waiting.stream()

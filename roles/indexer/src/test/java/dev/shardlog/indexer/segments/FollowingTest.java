@@ -19,7 +19,6 @@ import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -244,16 +243,22 @@ class FollowingTest {
         rig.nodes.get(follower).pause();
         run(20);
         rig.nodes.get(follower).resume();
+        run(20);
+        assertThat(figure(follower, "lag_millis")).isLessThan(1500);
+        assertAllAgree();
+    }
+
+    /** A copy's own notes of rejections can fill so small a buffer, and no segment of the leader's has them. */
+    @Test
+    void aFollowerDoesNotWaitForSegmentsThatItHasNoRoomToReach() {
+        bufferBytes = 6 << 10;
+        start(2);
         run(10);
 
-        // With so small a buffer the lag rises and falls, so one instant says little.
-        long[] lags = new long[40];
-        for (int i = 0; i < lags.length; i++) {
+        for (int look = 0; look < 60; look++) {
             rig.world.runFor(Duration.ofMillis(250));
-            lags[i] = figure(follower, "lag_millis");
+            ALL.forEach(name -> assertThat(figure(name, "lag_millis")).as(name).isLessThan(1200));
         }
-        assertThat(Arrays.stream(lags)).allMatch(lag -> lag < 2000);
-        assertThat(Arrays.stream(lags).filter(lag -> lag < 1500)).hasSizeGreaterThanOrEqualTo(lags.length * 3 / 4);
         assertAllAgree();
     }
 
