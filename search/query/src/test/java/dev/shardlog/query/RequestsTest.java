@@ -47,6 +47,7 @@ class RequestsTest {
             {"query": {"term": {"n": 1e999999999}}}                     | at most 1000 digits
             {"query": {"range": {"d": {"gt": "now-1x"}}}}               | needs date math
             {"query": {"range": {"n": {"gt": 1, "gte": 1}}}}            | not both
+            {"query": {"range": {"n": {"gt": 1, "gte": null}}}}         | then a null [gte]
             {"query": {"match_all": {"boost": -1}}}                     | [boost]
             {"query": {"prefix": {"n": "1"}}}                           | [n] is a long
             {"query": {"match": {"t": {"query": "a", "fuzziness": 3}}}} | [fuzziness] must be

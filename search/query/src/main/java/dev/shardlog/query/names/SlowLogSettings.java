@@ -11,7 +11,7 @@ final class SlowLogSettings {
     /** Call it once the rest of the request has passed. */
     static void check(JsonNode settings) {
         IndexSettings.slowSearchesIn(settings).forEach((level, threshold) -> {
-            if (!threshold.equals("-1")) {
+            if (!threshold.equals("-1") && !threshold.equals("-1ms")) {
                 var _ = TimeSpan.millis("index.search.slowlog.threshold.query." + level, threshold);
             }
         });

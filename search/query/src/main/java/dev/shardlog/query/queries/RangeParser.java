@@ -58,6 +58,14 @@ final class RangeParser {
         if (given.size() > 1) {
             throw Failure.invalid("[range] takes [" + given.get(0) + "] or [" + given.get(1) + "], not both");
         }
+        // OpenSearch would drop the bound for a later null, and so match more than anyone meant.
+        String last = options.propertyNames().stream()
+                .filter(List.of(names)::contains)
+                .reduce("", (earlier, later) -> later);
+        if (!given.isEmpty() && !given.contains(last)) {
+            throw Failure.invalid(
+                    "[range] has [" + given.getFirst() + "] and then a null [" + last + "]; leave one out");
+        }
         return given.isEmpty() ? null : fields.textOf(path, given.getFirst(), options.get(given.getFirst()));
     }
 
@@ -67,7 +75,7 @@ final class RangeParser {
         for (String name : options.propertyNames()) {
             if (name.equals(flag)) {
                 included = Json.flag(options, flag, true);
-            } else if ((name.equals(without) || name.equals(with)) && options.hasNonNull(name)) {
+            } else if (name.equals(without) || name.equals(with)) {
                 included = name.equals(with);
             }
         }
