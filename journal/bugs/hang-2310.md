@@ -12,6 +12,6 @@ Only a timer ended that wait, and a segment that had arrived doubled the timer. 
 
 **Fix.** A follower inverts at once if it can apply nothing, and every fresh segment that it has needs more of the log. Lags are then near 0.1 s, and the highest in 15 s was 0.8.
 
-**Cost.** None was seen: it inverted that text after the wait anyway.
+**Cost.** None was seen in the simulator: it inverted that text after the wait anyway. Speed was not measured.
 
 **Test.** `FollowingTest.aFollowerDoesNotWaitForSegmentsThatItHasNoRoomToReach`.
