@@ -44,8 +44,11 @@ public final class MirrorPromotion {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int ATTEMPTS = 30;
 
-    /** Services look every 2 s. This leaves time for a slow call, or a restart. */
-    private static final Duration LIFE_PATIENCE = Duration.ofSeconds(15);
+    /**
+     * How often the bucket must show the question unanswered, a pause apart. Services look every 2 s, so this leaves time for a slow call
+     * or a restart. Time alone would not do, since the old cluster cannot answer while the bucket is down.
+     */
+    private static final int SILENT_LOOKS = 15;
 
     /** The manual lets listings be a minute late. */
     private static final Duration LISTING_PATIENCE = Duration.ofSeconds(65);
@@ -172,7 +175,7 @@ public final class MirrorPromotion {
 
     private CompletableFuture<Done> requireSilence(MirrorMark before) {
         return retry(marks::askForSignOfLife)
-                .thenCompose(asked -> isAnswered(loop.nowNs()))
+                .thenCompose(asked -> isAnswered(SILENT_LOOKS))
                 .thenCompose(answered -> answered
                         ? completedFuture(true)
                         : look().thenApply(last -> last.mark().asOfMicros() != before.asOfMicros()))
@@ -186,12 +189,11 @@ public final class MirrorPromotion {
                 });
     }
 
-    private CompletableFuture<Boolean> isAnswered(long askedNs) {
+    private CompletableFuture<Boolean> isAnswered(int looksLeft) {
         return loop.sleep(PAUSE)
                 .thenCompose(slept -> retry(marks::isAskedForSignOfLife))
-                .thenCompose(stillAsked -> stillAsked && !loop.hasElapsed(askedNs, LIFE_PATIENCE)
-                        ? isAnswered(askedNs)
-                        : completedFuture(!stillAsked));
+                .thenCompose(stillAsked ->
+                        stillAsked && looksLeft > 1 ? isAnswered(looksLeft - 1) : completedFuture(!stillAsked));
     }
 
     /**

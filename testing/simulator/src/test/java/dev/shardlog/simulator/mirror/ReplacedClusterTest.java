@@ -57,6 +57,25 @@ class ReplacedClusterTest {
         assertThat(mirror.progress().promoted()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {13, 25})
+    void anOutageOfTheBucketIsNotTakenForSilence(int seconds) {
+        String question = mirror.folder() + "/mirror/asked";
+        long[] endNs = {0};
+        other.refuse(call -> {
+            if (endNs[0] == 0 && other.objects().containsKey(question)) {
+                endNs[0] = scene.world.nowNs() + Duration.ofSeconds(seconds).toNanos();
+            }
+            // The cluster happens to get through a little later than the promotion.
+            long delayNs =
+                    call.node().equals("promote") ? 0 : Duration.ofSeconds(3).toNanos();
+            return endNs[0] > 0 && scene.world.nowNs() < endNs[0] + delayNs;
+        });
+
+        assertThatThrownBy(() -> promote(Intent.FAIL_OVER)).hasMessageContaining("--drill");
+        assertThat(soonAcknowledges()).isTrue();
+    }
+
     @Test
     void aDrillStopsNothingAndLeavesTheClusterAbleToSayThatItRuns() {
         assertThat(promote(Intent.DRILL).stopsOld()).isFalse();
