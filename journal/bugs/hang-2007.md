@@ -1,11 +1,14 @@
-# hang-2007: deleting 900 indexes failed other indexes' writes for 35 to 48 s
+# hang-2007: deleting 900 indexes fails other indexes' writes
 
-**Fixed. Found by** a tester, a model, on real processes with 256 shards.
+**Open, and narrowed. Found by** a tester, a model, on real processes with 256 shards. Other writes failed for 35 to 48 s.
 
-**Cause.** Each of the 230,400 drops went through all the documents that waited to be indexed, to find its own.
+**Cause.** Each of the 230,400 drops went through all the documents that waited to be indexed, to find its own. And other indexes' writes wait behind all those drops.
 
-**Fix.** `PendingDocuments` links those of each scope and shard, which also replaces its set of notes.
+**Fixed so far.** `PendingDocuments` links the documents of each scope and shard, which also replaces its set of notes. That costs two references for each, and a look-up as it comes; it was not timed.
 
-**Cost.** Two references for each waiting document, and a look-up as it comes. Not timed.
+**A wrong guess.** That was expected to be all. The tester's case still failed, on three busy cores, with writes refused for over 28 s.
+Samples of the indexer then showed `StoredSegment.documentsOf`, which seeks two terms in every segment for each drop.
 
-**Test.** `PendingDocumentsTest` holds the lists right. The time is shown only by the tester's case.
+**Left to try.** Pass over segments that lack the scope, and let other indexes' writes overtake drops.
+
+**Tests.** `PendingDocumentsTest`. `ManyDeletionsTest` is expected to fail.

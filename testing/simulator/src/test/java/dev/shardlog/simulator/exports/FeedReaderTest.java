@@ -175,7 +175,8 @@ class FeedReaderTest {
 
         assertThat(second.toString()).endsWith("\"sequence\":1,\"pending\":null}");
         assertThat(append(first, write("upsert", "b", "{}")).status()).isEqualTo(409);
-        assertThat(http.await("GET /_log/producers", "").toString()).isEqualTo("{\"producers\":[\"feed\"],\"owners\":{\"feed\":\"cluster\"}}");
+        assertThat(http.await("GET /_log/producers", "").toString())
+                .isEqualTo("{\"producers\":[\"feed\"],\"owners\":{\"feed\":\"cluster\"}}");
         assertThat(http.await("DELETE /_log/producers/feed", "").toString())
                 .endsWith("\"sequence\":1,\"pending\":null}");
         assertThat(append(second.path("producer").asString(), write("upsert", "b", "{}"))

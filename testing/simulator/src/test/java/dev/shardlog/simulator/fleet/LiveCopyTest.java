@@ -66,7 +66,14 @@ class LiveCopyTest {
             scene.call(0).await();
             scene.runMillis(1500);
         }
-        scene.runMillis(60_000);
+        scene.runMillis(30_000);
+        // An idle shard starts a new segment now and then, which puts data. The rest between two is what counts.
+        var idle = scene.open(0).id();
+        scene.world.runUntil(
+                Duration.ofMinutes(2),
+                "a new segment",
+                () -> !scene.open(0).id().equals(idle));
+        scene.runMillis(20_000);
         List<String> atRest = real.keys("_label/");
         scene.runMillis(20_000);
         assertThat(real.keys("_label/"))

@@ -42,9 +42,9 @@ class ProducerOwnersTest {
     }
 
     private int append(String token, Object producer, long sequence) {
-        String body = "{'producer': '%s', 'sequence': %d, 'writes': [{'op': 'upsert', 'id': '1', 'doc': {}}]}";
-        return ask(token, "POST /shop/_append", body.formatted(producer, sequence))
-                .status();
+        String body = "{'producer': '%s', 'sequence': %d, 'writes': [{'op': 'upsert', 'id': '1', 'doc': {}}]}"
+                .formatted(producer, sequence);
+        return ask(token, "POST /shop/_append", body).status();
     }
 
     @Test
