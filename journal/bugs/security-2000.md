@@ -14,3 +14,5 @@ So without `write` the target must also map those fields, and the objects around
 **Left.** The check is made when the job is ordered. If the source begins to hide fields while the job runs, the new index still shows them.
 
 **Test.** `HiddenWordTest` plants a word, orders four such reindexes, and calls every route with three sets of rights.
+
+**Checked by** a tester, a model, who read that a new `geo_point` or `completion` would make hidden members such as `at.lat` searchable. `HiddenCopyTest` showed it, and such fields now count as objects do.

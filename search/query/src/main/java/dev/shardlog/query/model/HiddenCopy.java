@@ -39,8 +39,8 @@ public record HiddenCopy(Mapping source, @Nullable Mapping target) {
                 .allMatch(path -> {
                     Field was = source.fields().get(path);
                     Field now = other.fields().get(path);
-                    boolean isShownValue = !isObject(was)
-                            && !isObject(now)
+                    boolean isShownValue = !hasMembers(was)
+                            && !hasMembers(now)
                             && !Json.read(filtering.apply(
                                             shown, Json.write(Json.object().put(path, 0))))
                                     .isEmpty();
@@ -50,8 +50,11 @@ public record HiddenCopy(Mapping source, @Nullable Mapping target) {
                 });
     }
 
-    /** Its options decide what becomes of the hidden fields within it. */
-    private static boolean isObject(@Nullable Field field) {
-        return field != null && field.type() == FieldType.OBJECT;
+    /** Its type and options decide what becomes of the hidden fields within it. */
+    private static boolean hasMembers(@Nullable Field field) {
+        return field != null
+                && (field.type() == FieldType.OBJECT
+                        || field.type() == FieldType.GEO_POINT
+                        || field.type() == FieldType.COMPLETION);
     }
 }
