@@ -259,6 +259,12 @@ final class Delivery {
         return Failure.retryable("the aliases changed during the request").as(OUTDATED);
     }
 
+    /** The request starts again, with its check. A mere resend of the entry would land whenever the bar is lifted. */
+    static Failure barred(int shard) {
+        return Failure.retryable("shard " + shard + " has heard of other content under this sequence")
+                .as(OUTDATED);
+    }
+
     private boolean isOutdated() {
         return router.aliases().version() != aliases.version();
     }

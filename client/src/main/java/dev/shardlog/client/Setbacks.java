@@ -27,7 +27,7 @@ final class Setbacks {
             case HELD ->
                 Failure.retryable(
                         name
-                                + " waits for the metadata to store a new index, a deletion or a change of aliases, or for a job to fill the index, or has heard of other content under this sequence");
+                                + " waits for the metadata to store a new index, a deletion or a change of aliases, or for a job to fill the index");
             case MOVED -> Failure.retryable(name + " is changing writer");
             default -> Failure.retryable(name + " is delayed");
         };

@@ -216,6 +216,7 @@ final class ShardQueue {
                 flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
                         + attempt.shipment().sequence + " from this producer, or the same one with other content"));
             case FENCED -> flow.fail(ProducerEpoch.fenced());
+            case BARRED -> flow.fail(Delivery.barred(shard));
             case EXPIRED -> forgotten(attempt, position);
             case STALE -> {
                 attempt.shipment().staleAt = Math.max(attempt.shipment().staleAt, attempt.aliases());

@@ -3,6 +3,7 @@ package dev.shardlog.protocol;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.function.Predicate;
@@ -96,7 +97,10 @@ public record Append(byte[] entries, long aliases, UsedNames pending, boolean fr
         /** Its producer's name has been taken over or deleted. */
         FENCED,
         /** There is room for what a {@link TurnRequest} has asked. The position is 1 if it did not have to wait. */
-        TURN
+        TURN,
+        /** The shard has been asked about the sequence for a request that goes elsewhere. The sender has to ask the other shards again. */
+        @Since(6)
+        BARRED
     }
 
     /**

@@ -133,7 +133,7 @@ public final class AliasFence {
             return Verdict.STALE;
         }
         if (notices.bars(entry)) {
-            return Verdict.HELD;
+            return Verdict.BARRED;
         }
         boolean waits = holdsAll
                 || basis.pending().overlaps(held)

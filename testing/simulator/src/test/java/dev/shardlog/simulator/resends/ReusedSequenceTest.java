@@ -26,12 +26,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A producer sends other content under a sequence that it has used. */
 class ReusedSequenceTest {
     private static final int SHARDS = 6;
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private final AliasScene scene = new AliasScene(1);
     private final Router gateway = scene.gateway("gateway");
@@ -203,6 +205,40 @@ class ReusedSequenceTest {
                     .as("sequence " + sequence)
                     .containsExactlyInAnyOrder(true, false);
         }
+    }
+
+    @Test
+    void anEntryThatARivalHasBarredDoesNotLandOnceAResendLiftsTheBar() {
+        assertThatALateEntryStaysOutAfter(other -> other.appendNumbered(producer, 2, List.of(first), PATIENCE));
+    }
+
+    @Test
+    void anEntryThatARivalHasBarredDoesNotLandOnceItsProducerGoesOn() {
+        assertThatALateEntryStaysOutAfter(other -> other.appendNumbered(producer, 3, List.of(writeTo(3)), PATIENCE));
+    }
+
+    private void assertThatALateEntryStaysOutAfter(Function<Router, CompletableFuture<List<Ack>>> next) {
+        Router other = scene.gateway("other");
+        List<Write> opening = List.of(writeTo(2));
+        for (Router router : List.of(gateway, other)) {
+            scene.world.await(scene.persist(() -> router.appendNumbered(producer, 1, opening, PATIENCE)));
+        }
+        scene.world
+                .wires()
+                .setExtraDelay(message -> Duration.ofMillis(
+                        message.request() instanceof Append && message.from().equals("gateway") ? 200 : 0));
+
+        CompletableFuture<List<Ack>> late = gateway.appendNumbered(producer, 2, List.of(first), PATIENCE);
+        scene.world.runFor(Duration.ofMillis(20));
+        scene.world.await(other.appendNumbered(producer, 2, List.of(second), PATIENCE));
+        scene.world.runFor(Duration.ofMillis(300));
+        scene.world.await(next.apply(other).handle((acks, error) -> true));
+
+        assertThat(catchThrowable(() -> scene.world.await(late)))
+                .as("the refusal of the late request")
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.CONFLICT));
+        assertThat(scene.readLog()).containsKey(second.id()).doesNotContainKey(first.id());
     }
 
     /** The writer that is left sees just what it would if the sequence were free. */
