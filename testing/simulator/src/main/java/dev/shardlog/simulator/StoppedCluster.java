@@ -13,6 +13,7 @@ import dev.shardlog.recovery.Declarations;
 import dev.shardlog.recovery.MemberFolders;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.recovery.NodeReport.Activity;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public final class StoppedCluster {
     private final SimCluster cluster;
     private final Map<String, SimDisk> disks = new TreeMap<>();
     private final Set<String> hidden = new HashSet<>();
+    private final Set<String> moved = new HashSet<>();
     private Set<String> listed = Set.of();
 
     public StoppedCluster(SimCluster cluster, Collection<String> stopped) {
@@ -68,9 +70,15 @@ public final class StoppedCluster {
         listed = Set.copyOf(members);
     }
 
+    /** Gives {@code recover} a member's configuration with a new address, and the old one on its list. */
+    public void moveWithoutItsEntry(String name) {
+        moved.add(name);
+    }
+
     private MemberFolders.Folder folderOf(String name) {
         Member row = cluster.state().members().get(name);
         return new MemberFolders.Folder(
+                moved.contains(name) ? new Address("elsewhere", 1) : cluster.addressOf(name),
                 cluster.addressOf(name),
                 row == null ? "" : row.zone(),
                 listed.isEmpty() ? Set.copyOf(cluster.names(Role.METADATA)) : listed);

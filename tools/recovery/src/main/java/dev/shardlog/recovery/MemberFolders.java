@@ -24,10 +24,11 @@ import java.util.Set;
  */
 public record MemberFolders(NavigableMap<String, Folder> byName) {
     /**
+     * @param address the one that its node announces
      * @param seat the address that the member takes for its own on lists
      * @param listed the names on its list
      */
-    public record Folder(Address seat, String zone, Set<String> listed) {}
+    public record Folder(Address address, Address seat, String zone, Set<String> listed) {}
 
     /** If the state does not name them, any member may be one, so there are more names than seats. */
     Voters mayVoteIn(ClusterState state) {
@@ -54,6 +55,7 @@ public record MemberFolders(NavigableMap<String, Folder> byName) {
             // A member refuses a list that may leave out a majority.
             return 2 * listed().size() > members.size() ? Optional.empty() : Optional.of(seat(members, listed(), term));
         }
+        members.forEach(name -> requireSeatMovedToo(name, found));
         Set<String> voted = votersIn(found);
         boolean isReplacedByList = members.containsAll(listed()) && !voted.containsAll(listed());
         List<String> missing =
@@ -98,6 +100,18 @@ public record MemberFolders(NavigableMap<String, Folder> byName) {
             throw Failure.invalid("two of the members " + names + " have the same address");
         }
         return new MemberCommand.Reseat(term, seats, List.of(), names);
+    }
+
+    /** A seat at an address that its member has left would be stored for good, and no edited list could move it. */
+    private void requireSeatMovedToo(String name, ClusterState found) {
+        Member row = found.members().get(name);
+        Folder folder = folder(name);
+        if (row != null
+                && row.address().equals(folder.seat())
+                && !folder.address().equals(folder.seat())) {
+            throw Failure.invalid(name + " has moved to " + folder.address() + ", but its own entry under 'metadata'"
+                    + " in its node.yaml still is " + folder.seat() + ". Correct that entry");
+        }
     }
 
     private void requireSoundLists() {

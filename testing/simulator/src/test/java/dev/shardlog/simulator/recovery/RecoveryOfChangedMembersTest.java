@@ -95,6 +95,14 @@ class RecoveryOfChangedMembersTest {
     }
 
     @Test
+    void aMemberIsNotSeatedAtTheAddressThatItHasLeft() {
+        start(1, 2);
+        StoppedCluster stopped = stopAllBut(List.of());
+        stopped.moveWithoutItsEntry(first.getFirst());
+        assertThatThrownBy(() -> stopped.recover(NOTHING)).hasMessageContaining("its own entry under 'metadata'");
+    }
+
+    @Test
     void aVoterThatNoListNamesNeedsItsFolderToo() {
         start(1, 2);
         StoppedCluster stopped = stopAllBut(List.of());

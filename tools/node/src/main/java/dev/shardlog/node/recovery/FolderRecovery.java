@@ -133,7 +133,10 @@ public final class FolderRecovery implements AutoCloseable {
                 .forEach(member -> folders.put(
                         member.name(),
                         new MemberFolders.Folder(
-                                member.seat(), member.zone(), member.metadata().keySet())));
+                                member.address(),
+                                member.seat(),
+                                member.zone(),
+                                member.metadata().keySet())));
         return new MemberFolders(folders);
     }
 

@@ -6,9 +6,12 @@ import dev.shardlog.node.FolderStamp;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Worker;
 import java.util.List;
+import java.util.Map;
 
 /** A metadata member, which also joins the cluster like any other node. */
 final class MetadataRole {
@@ -33,7 +36,17 @@ final class MetadataRole {
                             .thenCompose(checked -> worker.run(stamp::renew)));
             return started;
         });
-        host.joinReporting(member::condition);
+        host.joinReporting(() -> explain(member.condition(), config.address(), config.seat()));
         node.handOverBy(host, member::resign);
+    }
+
+    /** The seat may also be a second address of this node, so it is suspected only while the member cannot work. */
+    static Condition explain(Condition said, Address address, Address seat) {
+        return said.ready() || seat.equals(address)
+                ? said
+                : said.with(
+                        Map.of(),
+                        List.of("it runs at " + address + ", but its own entry under 'metadata' in its node.yaml is "
+                                + seat + ". If it has moved, correct that entry and restart it"));
     }
 }
