@@ -15,3 +15,4 @@
 **Left.** No remaining node reaches the bucket in a cluster without indexers, or that of a further backend. There, what was not deleted before the last service left stays.
 
 **Tests.** In `DeletedWordTest`, `itLeavesTheSparePacksOfTheLastService` and `itLeavesTheSharedObjectsOfTheLastServiceThoughThatDied`.
+`itLeavesTheSparePacksOfTheLastServiceInAClusterWithoutIndexers` shows what is left, and is expected to fail.

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Holds the README's known issues equal to the tests that are expected to fail. */
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
-    private static final Pattern ID = Pattern.compile("\\b(?:loss|wrong|crash|hang)-[0-9]+");
+    private static final Pattern ID = Pattern.compile("\\b(?:loss|security|wrong|crash|hang)-[0-9]+");
     private static final Pattern MARK = Pattern.compile("(?m)^ {4}@KnownBug\\(\\s*id = \"(" + ID + ")\"");
 
     @Test

@@ -9,9 +9,11 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.jobs.JobScene;
 import dev.shardlog.testkit.Interception;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
@@ -158,6 +160,28 @@ class DeletedWordTest {
         refusal.lift();
         scene.world.runFor(STEP);
         expectErased(scene, () -> {});
+    }
+
+    @Test
+    @KnownBug(id = "security-2003", failsWith = "the spare packs of a write that cleanup has passed")
+    void itLeavesTheSparePacksOfTheLastServiceInAClusterWithoutIndexers() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, RETENTION), BROKERS);
+        scene.allowCleanup();
+        long position = scene.call(0).await().position();
+        scene.until(
+                "the write's copy",
+                () -> !scene.cluster.bucket().keys(Keys.SPARES).isEmpty());
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss(SERVICE)));
+        scene.until("the service has left", () -> scene.cluster.state().hasLeft(SERVICE));
+        scene.cluster.turnOffRemoved();
+        assertThat(scene.cluster.bucket().keys(Keys.SPARES)).isNotEmpty();
+
+        scene.world.runFor(BOUND);
+
+        assertThat(scene.shard(0).chain().head()).isGreaterThan(position);
+        assertThat(scene.cluster.bucket().keys(Keys.SPARES))
+                .as("the spare packs of a write that cleanup has passed")
+                .isEmpty();
     }
 
     @Test
