@@ -61,6 +61,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Where a write on objects waits](wait-on-objects.md) | Each stage, beside the least that the store allows |
 | [Following a move](following-a-move.md) | Nodes take the new bucket from their own files, and services start over inside their process |
 | [A mirror in another bucket](mirror.md) | The log is packed again, and marks say what is whole |
+| [Checking a second bucket](checking-a-second-bucket.md) | A copy counts once its own checksums pass in the target |
 
 ## Nodes and their messages
 
@@ -95,6 +96,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
 | [A side loop for a member's witness](side-loop.md) | Notes no longer share a thread with Raft |
 | [Compiler profiles from a training run](trained-profiles.md) | Nodes start with what a run of the whole has taught the compiler |
+| [One record of who votes](who-votes.md) | Recovery, witnesses and `can-stop` all count by it |
 
 ## Documents and search
 
@@ -161,6 +163,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A copy that wakes far behind](waking-far-behind.md) | It takes a peer's files or the snapshot |
 | [Points as one column of numbers](points.md) | Nearby searches, timed beside OpenSearch's |
 | [A reload that keeps live prices](reload.md) | The writes since the file are logged again, each once |
+| [Telling the cluster's writes from clients'](derived-writes.md) | One function says which writes a reload repeats |
+| [Partitions report their own claims](claim-reports.md) | No replica reads other partitions' log for a new field |
 
 ## Many machines
 
@@ -227,6 +231,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The last check of the cases](last-check-of-cases-0.7.md) | 293 cases of old bugs and faults, and an upgrade from 0.6.0 with restores |
 | [The table of keys](value-keys.md) | The metadata's keys are declared once and pinned; their types and old data stay where they were |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
+| [The first checks of 0.8.0](first-checks-0.8.md) | What testers found before and after its fixes, and which promises a record reached |
 
 ## Bugs
 
