@@ -69,3 +69,7 @@ must be taken. `otherContentWaitsIfTheWritersThatAreLeftWereCutOffFromTheFirstUs
 A writer that misses a question, or takes a shard over between a rival's question and its entry, is the same case.
 
 A majority of writers for every notice would end it. That is not built: with two writers, one that is dead would stop every `_append` in an outage of the metadata, and the majority would have to hold across changes of the writers.
+
+**Two at once are only made rare.** A tester, a model, still saw both logged in 2 of 803 pairs with no fault, and in 5 of 176 beside paused writers and swaps, after [wrong-2330](wrong-2330.md) was mended. The causes are known only by reading, and have no test of their own.
+
+**Left to try.** Put the request's hash in its notice, and let one writer for each producer grant a sequence to the first hash that it hears, until that request is known to be refused. That would replace the bars.
