@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Bounds how long a writer or an indexer can miss a revocation. It serves named tokens only for a term after it last made sure
  * that it lacks none: by the metadata's leader, or else by its peers, so that an outage of the metadata stops no write.
  *
- * <p>Peers count if most writers, indexers and brokers answer, and the cluster cannot be taking orders out of this node's reach.
+ * <p>Peers count if most writers, indexers and brokers answer, leaving out those that are surely gone, and the cluster cannot be taking orders out of this node's reach.
  * An order needs a writer or an indexer and most members, so it is enough that either is not silent.
  */
 final class TokenLease {
@@ -37,9 +37,24 @@ final class TokenLease {
 
     /**
      * @param seen null if it has not told its state
-     * @param silent whether it may be serving clients nonetheless
+     * @param answered whether it has at least said that it has not joined, and so takes no orders
+     * @param closed whether nothing listens at its address
      */
-    private record Reply(Member node, @Nullable Seen seen, boolean silent) {}
+    private record Reply(Member node, @Nullable Seen seen, boolean answered, boolean closed) {
+        boolean serves() {
+            return ServingNodes.serves(node.role());
+        }
+
+        /** One that was down before is not waited for. */
+        boolean mayTakeOrders() {
+            return serves() && node.up() && !answered && !closed;
+        }
+
+        /** A split can give either sign alone. That does no harm while all who could take an order answer. */
+        boolean isGone(boolean allServingAnswer) {
+            return seen == null && (allServingAnswer ? closed || !node.up() : closed && !node.up());
+        }
+    }
 
     private final Loop loop;
     private final Network network;
@@ -101,27 +116,27 @@ final class TokenLease {
                         .filter(node -> !state.hasLeft(node.name()))
                         .map(this::ask)
                         .toList())
-                .thenCompose(replies -> {
-                    require(2
-                                    * replies.stream()
-                                            .filter(reply -> reply.seen() != null)
-                                            .count()
-                            > replies.size());
-                    return replies.stream().anyMatch(Reply::silent)
-                            ? requireNoMajority(state).thenCompose(done -> catchUp(replies))
-                            : catchUp(replies);
-                });
+                // Catching up comes first, so that the next round knows who has been judged down.
+                .thenCompose(replies -> catchUp(replies).thenCompose(caughtUp -> {
+                    require(mostAnswer(replies));
+                    return replies.stream().anyMatch(Reply::mayTakeOrders) ? requireNoMajority(state) : Done.now();
+                }));
     }
 
-    /** One that says that it has not joined takes no orders, and one that was down before is not waited for. */
+    private static boolean mostAnswer(List<Reply> replies) {
+        boolean allServingAnswer = replies.stream().filter(Reply::serves).allMatch(reply -> reply.seen() != null);
+        return 2 * replies.stream().filter(reply -> reply.seen() != null).count()
+                > replies.stream()
+                        .filter(reply -> !reply.isGone(allServingAnswer))
+                        .count();
+    }
+
     private CompletableFuture<Reply> ask(Member node) {
         return peers.ask(node, 0)
-                .thenApply(answer -> new Reply(node, answer.seen(), false))
-                .exceptionallyCompose(error -> !ServingNodes.serves(node.role())
-                                || !node.up()
-                                || Failure.of(error).kind() == Failure.Kind.RETRYABLE
-                        ? completedFuture(new Reply(node, null, false))
-                        : isClosed(node, KNOCKS).thenApply(closed -> new Reply(node, null, !closed)));
+                .thenApply(answer -> new Reply(node, answer.seen(), true, false))
+                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.RETRYABLE
+                        ? completedFuture(new Reply(node, null, true, false))
+                        : isClosed(node, KNOCKS).thenApply(closed -> new Reply(node, null, false, closed)));
     }
 
     private CompletableFuture<Done> requireNoMajority(ClusterState state) {
@@ -145,7 +160,7 @@ final class TokenLease {
 
     private CompletableFuture<Done> catchUp(List<Reply> replies) {
         Reply newest = replies.stream()
-                .filter(reply -> ServingNodes.serves(reply.node().role()))
+                .filter(Reply::serves)
                 .max(Comparator.comparingLong(
                         reply -> reply.seen() == null ? 0 : reply.seen().version()))
                 .orElse(null);

@@ -20,10 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutOffTokensTest {
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
     private final Http http = new Http(scene.cluster, "shop");
-    private final String kept = create("kept");
-    private final String leaked = create("leaked");
+    private final String kept = create(http, "kept");
+    private final String leaked = create(http, "leaked");
 
-    private String create(String name) {
+    private static String create(Http http, String name) {
         return http.await("PUT /_tokens/" + name, "{\"rights\": [\"read\", \"write\"]}")
                 .get("token")
                 .asString();
@@ -90,7 +90,68 @@ class CutOffTokensTest {
         assertThat(answer.status()).as("%s", answer).isEqualTo(200);
     }
 
+    @Test
+    void aWriterThatIsCutOffFromTheMetadataLearnsWhomNotToWaitFor() {
+        scene.runMillis(1000);
+        var _ = NetworkPartition.of(scene.cluster.names(Role.WRITER), scene.cluster.names(Role.METADATA), true)
+                .impose(scene.cluster);
+        scene.runMillis(10_000);
+        harm("indexer-2", "pause");
+        scene.runMillis(45_000);
+
+        assertThat(status("writer-1", kept)).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "kill, 10000, writer-2 indexer-1 indexer-2 broker-1, 200",
+        "pause, 10000, writer-2 indexer-1 indexer-2 broker-1, 503",
+        "kill, 0, writer-2 indexer-1 indexer-2 broker-1, 503"
+    })
+    void othersCountAgainstTheRestUnlessTheyWereDownAndRefuseConnections(
+            String how, int millisBeforeOutage, String others, int expected) {
+        scene.runMillis(1000);
+        scene.world.wires().refuseCallsToTheDead();
+        List.of(others.split(" ")).forEach(node -> harm(node, how));
+        if (millisBeforeOutage > 0) {
+            scene.runMillis(millisBeforeOutage);
+        }
+        List.of("metadata-1", "metadata-2").forEach(member -> harm(member, how));
+        scene.runMillis(45_000);
+
+        assertThat(status("writer-1", kept)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kill, 1", "kill, 10000", "pause, 10000"})
+    void writesToObjectsGoOnWithoutTheBrokersAndTheMetadata(String how, int millisBeforeOutage) {
+        Scene small = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 1, Duration.ofDays(1)), "objects");
+        Http client = new Http(small.cluster, "shop");
+        String token = create(client, "feed");
+        client.await("PUT /shop/_doc/a", "{\"price\": 1}");
+        small.runMillis(1000);
+        String writer = small.owner(0);
+        small.world.wires().refuseCallsToTheDead();
+        small.cluster.names(Role.BROKER).forEach(broker -> harm(small, broker, how));
+        small.runMillis(millisBeforeOutage);
+        small.cluster.names(Role.METADATA).forEach(member -> harm(small, member, how));
+        small.runMillis(45_000);
+
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        client.deliver(
+                writer,
+                "PUT /shop/_doc/a",
+                "{\"price\": 2}",
+                Map.of("Authorization", "Bearer " + token),
+                answer::complete);
+        assertThat(small.world.await(answer).status()).isEqualTo(200);
+    }
+
     private void harm(String node, String how) {
+        harm(scene, node, how);
+    }
+
+    private static void harm(Scene scene, String node, String how) {
         if (how.equals("pause")) {
             scene.cluster.node(node).pause();
         } else if (how.equals("kill")) {
