@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.loglet.Registry.Liveness;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Which backends rest on the bundled object store, and whether that can serve them. */
 public final class BundledStore {
@@ -19,17 +21,34 @@ public final class BundledStore {
     public static Optional<Command> announce(ClusterState state, List<String> addresses) {
         return state.format() < LEVEL || state.values().containsKey(ADDRESSES)
                 ? Optional.empty()
-                : Optional.of(Command.Put.replacing(
-                        state, ADDRESSES, String.join("\n", addresses).getBytes(UTF_8)));
+                : Optional.of(Command.Put.replacing(state, ADDRESSES, encode(addresses)));
+    }
+
+    /**
+     * What a move to the bucket at these addresses has to write. The cluster may return to the store by another host name, or by
+     * only some of its endpoints. So once it has left, any bucket of the store's name counts as the store.
+     */
+    public static Map<String, byte[]> onMoveTo(ClusterState state, List<String> target) {
+        boolean mayReturn = wasLeft(state)
+                && addresses(state)
+                        .map(address -> address.substring(address.lastIndexOf('/') + 1))
+                        .anyMatch(name -> target.stream().anyMatch(address -> address.endsWith("/" + name)));
+        return mayReturn ? Map.of(ADDRESSES, encode(target)) : Map.of();
     }
 
     /** Whether {@code move-bucket} is known to have taken the cluster elsewhere. */
     static boolean wasLeft(ClusterState state) {
-        Stored addresses = state.values().get(ADDRESSES);
-        return addresses != null
-                && new String(addresses.bytes(), UTF_8)
-                        .lines()
-                        .anyMatch(address -> state.values().containsKey(ValueKey.FORMER_BUCKETS.text() + address));
+        return addresses(state)
+                .anyMatch(address -> state.values().containsKey(ValueKey.FORMER_BUCKETS.text() + address));
+    }
+
+    private static Stream<String> addresses(ClusterState state) {
+        Stored stored = state.values().get(ADDRESSES);
+        return stored == null ? Stream.empty() : new String(stored.bytes(), UTF_8).lines();
+    }
+
+    private static byte[] encode(List<String> addresses) {
+        return String.join("\n", addresses).getBytes(UTF_8);
     }
 
     /** The store takes one access key, so a backend whose services all use others has an outside bucket. */

@@ -8,6 +8,7 @@ import dev.shardlog.bucket.BucketCopy;
 import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.bucket.ReadBack;
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -505,6 +506,7 @@ public final class BucketMove {
             lackingByBackend.forEach(
                     (backend, lacking) -> writes.put(AcceptedLosses.keyOf(backend), AcceptedLosses.encode(lacking)));
             source.addresses().forEach(address -> writes.put(BucketRecord.formerKey(address), new byte[0]));
+            writes.putAll(BundledStore.onMoveTo(closed, target.addresses()));
         }
         List<String> removals =
                 target.addresses().stream().map(BucketRecord::formerKey).toList();

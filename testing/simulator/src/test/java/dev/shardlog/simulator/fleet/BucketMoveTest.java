@@ -13,9 +13,12 @@ import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Mirror;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
@@ -25,6 +28,7 @@ import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotCheck;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.ObjectLog;
@@ -32,6 +36,7 @@ import dev.shardlog.objectlog.catalog.BucketFreeze;
 import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Scene;
@@ -598,6 +603,38 @@ public class BucketMoveTest {
                 false);
 
         assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("holds the mirror");
+    }
+
+    @Test
+    void aBundledStoreThatTheClusterReturnsToByAnotherAddressCannotBeRemoved() {
+        Named store = new Named(old.view(operator.node()), List.of("127.0.0.1:9000/shardlog"));
+        Named outside = new Named(fresh.view(operator.node()), List.of("outside:443/shardlog"));
+        Named sameStore = new Named(old.view(operator.node()), List.of("localhost:9000/shardlog"));
+        scene.call(0).await();
+        scene.world.await(scene.clients.commit(
+                BundledStore.announce(scene.cluster.state(), store.addresses()).orElseThrow()));
+
+        move(store, outside);
+        assertThatCode(this::removeAStore).doesNotThrowAnyException();
+        move(outside, sameStore);
+        assertThatThrownBy(this::removeAStore).hasMessageContaining("is fixed");
+        move(sameStore, outside);
+        assertThatCode(this::removeAStore).doesNotThrowAnyException();
+    }
+
+    /** It works on a copy of the state, since the simulator runs no store. */
+    private void removeAStore() {
+        Member store = new Member("store", Role.OBJECT_STORE, "a", "", new Address("store", 1), "", 1, Liveness.UP);
+        var _ = operator.metadata()
+                .state()
+                .apply(new MemberCommand.Join(store, 0))
+                .apply(new MemberCommand.Dismiss(store.name()));
+    }
+
+    private void move(Named source, Named target) {
+        scene.world.await(new BucketMove(
+                        operator.node(), operator.node().network(), operator.metadata(), source, target, FORMATS, false)
+                .run());
     }
 
     @Test
