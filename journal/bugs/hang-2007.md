@@ -12,3 +12,5 @@ Samples of the indexer then showed `StoredSegment.documentsOf`, which seeks two 
 **Left to try.** Pass over segments that lack the scope, and let other indexes' writes overtake drops.
 
 **Tests.** `PendingDocumentsTest`. `ManyDeletionsTest` is expected to fail.
+
+**What is left.** That case still fails on three cores of a busy machine, in two runs of two: another index's first write got 500 after 8 s, and its second took 3 to 4 s. The indexer used over 12 s of CPU. Samples show `Notes.end` purging through `StoredSegment.documentsOf`, which seeks a term in every segment for each drop.
