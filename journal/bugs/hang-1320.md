@@ -19,7 +19,7 @@ But the seal still waits for the slowest of 32 gets, so one seed in eight passes
 It was first left out for that. Then a seed of `PartitionsTest` waited 1,029 ms without it.
 
 So `Stragglers` now repeats the last few of a takeover's calls to the bucket after 60 ms. With only the seal's gets, that seed of `StallTest` took 1,084 ms, and with the takeover's reads too 1,086. A trace showed 180 ms in the fence's put; with that repeated too, both tests pass.
-The 25 seeds were not run again, and no tester has tried this.
+The 25 seeds were not run again, and no tester has tried this. [hang-2280](hang-2280.md) found what else the seal waited for.
 
 The second gets showed another fault, in a seed of `RandomRunTest`: a dead service's objects were never deleted. By reading, an object that one get found damaged and another sound stayed listed as unreadable, and held the watermark down. Such entries are now dropped, and the seed passes.
 

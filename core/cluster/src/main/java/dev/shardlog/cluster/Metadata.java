@@ -148,6 +148,15 @@ public interface Metadata {
      */
     <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace);
 
+    /**
+     * The same, with answers that are all given after {@code event}. The request may be sent before it too, so that the grace of a
+     * member that answers neither runs meanwhile. Such a member still gets a quarter of it after the event.
+     */
+    default <R> CompletableFuture<List<R>> askMembersAfter(
+            CompletableFuture<?> event, Request<R> request, Duration grace) {
+        return event.thenCompose(happened -> askMembers(request, grace));
+    }
+
     /** The address of the metadata member of this name. It needs no leader, and no copy of the state. */
     default CompletableFuture<Optional<Address>> locate(String member) {
         return completedFuture(Optional.ofNullable(state().members().get(member))

@@ -155,6 +155,11 @@ public interface Registry {
     /** The furthest tails that were {@linkplain #vouch vouched for} before this call began, or a transient failure. */
     CompletableFuture<Map<SegmentId, Long>> vouched();
 
+    /** The same for those before {@code event}. The wait for a silent member may pass meanwhile. */
+    default CompletableFuture<Map<SegmentId, Long>> vouchedBefore(CompletableFuture<?> event) {
+        return event.thenCompose(happened -> vouched());
+    }
+
     /** What the backend has recorded about a run of a server, in a format of its own; no bytes if nothing. */
     byte[] note(long incarnation);
 

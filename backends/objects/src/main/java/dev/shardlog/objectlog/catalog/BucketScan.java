@@ -193,8 +193,7 @@ public final class BucketScan {
         }
         if (recovery == null || recovery.isCompletedExceptionally()) {
             CompletableFuture<Done> fenced = fences.raise(catalog.incarnation());
-            recovery = recover(fenced)
-                    .thenAcceptBoth(fenced.thenCompose(done -> registry.vouched()), (done, tails) -> vouched = tails);
+            recovery = recover(fenced).thenAcceptBoth(registry.vouchedBefore(fenced), (done, tails) -> vouched = tails);
         }
         return recovery;
     }

@@ -337,6 +337,11 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public CompletableFuture<Map<SegmentId, Long>> vouchedBefore(CompletableFuture<?> event) {
+        return StoredTails.vouchedBefore(metadata, event);
+    }
+
+    @Override
     public byte[] note(long incarnation) {
         Stored stored = metadata.state().values().get(noteKey(incarnation));
         return stored == null ? new byte[0] : stored.bytes();

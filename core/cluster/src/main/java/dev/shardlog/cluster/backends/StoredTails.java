@@ -14,6 +14,7 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -75,15 +76,24 @@ public final class StoredTails {
         return metadata.askMembers(new Vouch(encode(tails)), Duration.ZERO).thenApply(heard -> Done.DONE);
     }
 
-    /** The furthest tails that were vouched for before this call. A member forgets one once it is recorded, so the state is read second. */
+    /** The furthest tails that were vouched for before this call. */
     public static CompletableFuture<Map<SegmentId, Long>> vouched(Metadata metadata) {
-        return metadata.askMembers(new Ask(), LAST_WITNESS)
-                .thenCompose(answers -> metadata.sync().thenApply(state -> {
-                    Map<SegmentId, Long> tails = recordedIn(state);
-                    answers.forEach(
-                            heard -> decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
-                    return tails;
-                }));
+        return withRecorded(metadata, metadata.askMembers(new Ask(), LAST_WITNESS));
+    }
+
+    /** The furthest tails that were vouched for before {@code event}. */
+    public static CompletableFuture<Map<SegmentId, Long>> vouchedBefore(Metadata metadata, CompletableFuture<?> event) {
+        return withRecorded(metadata, metadata.askMembersAfter(event, new Ask(), LAST_WITNESS));
+    }
+
+    /** A member forgets a tail once it is recorded, so the state is read second. */
+    private static CompletableFuture<Map<SegmentId, Long>> withRecorded(
+            Metadata metadata, CompletableFuture<List<Unrecorded>> asked) {
+        return asked.thenCompose(answers -> metadata.sync().thenApply(state -> {
+            Map<SegmentId, Long> tails = recordedIn(state);
+            answers.forEach(heard -> decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
+            return tails;
+        }));
     }
 
     public static Command record(ClusterState seen, Map<SegmentId, Long> tails) {

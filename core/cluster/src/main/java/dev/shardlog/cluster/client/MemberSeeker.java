@@ -13,7 +13,9 @@ import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -89,15 +91,39 @@ final class MemberSeeker {
 
     /** See {@link dev.shardlog.cluster.Metadata#askMembers}. */
     <R> CompletableFuture<List<R>> callAll(Request<R> request, Duration grace) {
+        return gather(request, grace, new LinkedHashMap<>());
+    }
+
+    /** See {@link dev.shardlog.cluster.Metadata#askMembersAfter}. */
+    <R> CompletableFuture<List<R>> callAllAfter(CompletableFuture<?> event, Request<R> request, Duration grace) {
+        Map<Address, R> early = new LinkedHashMap<>();
+        CompletableFuture<List<R>> rollCall = gather(request, grace, early);
+        return event.thenCompose(happened -> {
+            Map<Address, R> answers = new LinkedHashMap<>();
+            CompletableFuture<List<R>> result = gather(request, grace, answers);
+            loop.after(rollCall.thenCombine(loop.sleep(grace.dividedBy(4)), (heard, slept) -> heard), () -> {
+                if (early.size() >= majority() && answers.keySet().containsAll(early.keySet())) {
+                    result.complete(List.copyOf(answers.values()));
+                }
+            });
+            return result;
+        });
+    }
+
+    private int majority() {
+        return members.size() / 2 + 1;
+    }
+
+    /** Adds each answer to {@code answers} as it comes, even after the result is given. */
+    private <R> CompletableFuture<List<R>> gather(Request<R> request, Duration grace, Map<Address, R> answers) {
         CompletableFuture<List<R>> result = new CompletableFuture<>();
-        List<R> answers = new ArrayList<>();
-        int majority = members.size() / 2 + 1;
-        Runnable enough = () -> result.complete(List.copyOf(answers));
+        int majority = majority();
+        Runnable enough = () -> result.complete(List.copyOf(answers.values()));
         List<CompletableFuture<Done>> calls = members.stream()
                 .map(member -> network.call(
                                 member, request, timings.metadataCall().dividedBy(4))
                         .thenApply(answer -> {
-                            answers.add(answer);
+                            answers.put(member, answer);
                             if (answers.size() == majority && grace.isZero()) {
                                 enough.run();
                             } else if (answers.size() == majority) {
@@ -110,7 +136,7 @@ final class MemberSeeker {
             if (answers.isEmpty()) {
                 result.completeExceptionally(Failure.unknown("no metadata member has answered"));
             } else {
-                result.complete(answers);
+                enough.run();
             }
         });
         return result;

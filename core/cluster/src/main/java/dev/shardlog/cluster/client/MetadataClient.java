@@ -322,6 +322,12 @@ public final class MetadataClient implements Metadata {
         return seeker.callAll(request, grace);
     }
 
+    @Override
+    public <R> CompletableFuture<List<R>> askMembersAfter(
+            CompletableFuture<?> event, Request<R> request, Duration grace) {
+        return seeker.callAllAfter(event, request, grace);
+    }
+
     /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
     public CompletableFuture<Map<Address, String>> waitingFor() {
         return queries().waitingFor();
