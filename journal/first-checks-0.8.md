@@ -28,7 +28,7 @@ Each group of fixes got a new tester, who also read the tests that had changed. 
 | The mirror | hang-2340: a drill stopped production when the mirror's store was away for 17 s |
 | New fields, sockets and clients | wrong-2330, and that wrong-35's two at once are only rare |
 | Tokens | hang-2350: the fix stopped named tokens in outages that they had survived |
-| Deleted data | loss-2360 |
+| Deleted data, and the first testers' finds | loss-2360 and hang-2361, both in the fixes |
 
 ## Leads that nobody has followed
 
@@ -41,5 +41,6 @@ Each group of fixes got a new tester, who also read the tests that had changed. 
 - `_delete_by_query` on an index that is being restored answers 200, and the copies arrive afterwards.
 - A source that begins to hide fields during its reindex shows them in the new index.
 - An earlier reload's rows have no mark. Once its job is forgotten and its alias removed, a reload of an older file through a second alias is undone.
+- A program that reads an export's parts in turn may lose those that wait for 1.5 retentions and 10 minutes, though it holds them.
 - `promote` of a mirror that was turned off says that the old cluster takes no more writes, and stops nothing.
 - `roll --force` takes a passing "no" from `can-stop` for final. A mistyped file for a bucket can echo part of a secret as an unknown key.

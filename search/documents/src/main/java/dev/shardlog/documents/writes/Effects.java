@@ -520,12 +520,18 @@ public final class Effects {
         private boolean getsNoField(Proposal all, Precedence.Waiting waiting) throws IOException {
             LogRecord record = waiting.record();
             Write write = record.write();
-            String scope = write.op() == Op.UPSERT ? notes.scopeOf(write.index()) : null;
+            if (write.op() == Op.DELETE) {
+                return true;
+            }
+            String scope = write.op() == Op.UPSERT || write.op() == Op.SET ? notes.scopeOf(write.index()) : null;
             Mapping mapping = scope == null || !createsIndex(write, scope, record.rules(), true)
                     ? null
                     : mappings.find(state, scope);
             if (mapping == null || mapping.version() > state.version()) {
                 return false;
+            }
+            if (write.op() == Op.SET) {
+                return Proposal.isMappedPatch(mapping, record);
             }
             GrownMapping grown = new GrownMapping(mapping, Proposal.missing(mapping, write.doc(), record.rules()));
             Conditions conditions = Conditions.of(write);

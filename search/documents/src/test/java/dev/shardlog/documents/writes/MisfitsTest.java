@@ -9,7 +9,9 @@ import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +71,33 @@ class MisfitsTest {
                 .allMatch(Outcome::isRefusal);
         assertThat(shard.commits).isOne();
         assertThat(shard.mapping().fields()).containsOnlyKeys("variants");
+    }
+
+    @Test
+    void soDoThoseBetweenDeletesAndUpdatesThatNeedNoField() throws IOException {
+        shard.apply(upsert("1", "{'stock':1}"));
+        long before = shard.commits;
+        List<Write> writes = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            writes.addAll(List.of(
+                    upsert("2", TOO_LARGE),
+                    Write.delete("shop", "3"),
+                    Write.set("shop", "1", json("{'stock':" + n + "}"))));
+        }
+        writes.add(Write.set("shop", "1", json("{'colour':'red'}")));
+
+        assertThat(shard.apply(LogRecord.LATEST_RULES, writes))
+                .filteredOn(Outcome::isRefusal)
+                .hasSize(20);
+        assertThat(shard.source("1")).isEqualTo(json("{'stock':19,'colour':'red'}"));
+        assertThat(shard.commits - before).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(id = "hang-2361", failsWith = "commits of the metadata")
+    void andARunOfUpdatesThatAreMisfits() throws IOException {
+        shard.apply(LogRecord.LATEST_RULES, Collections.nCopies(50, Write.set("shop", "1", json(TOO_LARGE))));
+        assertThat(shard.commits).as("commits of the metadata").isOne();
     }
 
     @Test
