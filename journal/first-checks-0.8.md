@@ -32,6 +32,7 @@ Each group of fixes got a new tester, who also read the tests that had changed. 
 
 ## Leads that nobody has followed
 
+- `RunTest.partsShareARunAndMergeIntoOneReport` failed once, at a load of 200: one part ended early, and the other waited 15 minutes for it. `RunThreads` had dropped the first part's error, and now reports it.
 - `POST /_log/_rejections` for a position far beyond the tail gave no answer within 20 s.
 - A CSV with a header of two names above wider rows of text takes it for a title, with only a note.
 - `matched_queries` within `top_hits` differs from OpenSearch beside a named `post_filter`.

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The threads of one run. The first unexpected error in any of them ends the run, instead of hiding in a log. */
@@ -85,7 +86,9 @@ public final class RunThreads implements AutoCloseable {
                     job.run();
                 }
             } catch (InterruptedException stopped) {
-                // Interruption is how a job is told to stop.
+                // Interruption is how a job is told to stop. If it ran threads of its own, it carries the error that
+                // ended them.
+                Stream.of(stopped.getSuppressed()).forEach(this::fail);
             } catch (Throwable error) {
                 if (error instanceof Failure failure && failure.isTransient()) {
                     onOutage.accept(failure);
