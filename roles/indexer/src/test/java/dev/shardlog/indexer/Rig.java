@@ -146,6 +146,11 @@ public final class Rig {
         });
     }
 
+    /** Another client, whose answers pass through {@link #tamper}. */
+    public SearchClient watchedClient() {
+        return new SearchClient(gateway, new Faulty(this, gateway), new FakeMetadata(this, gateway), tailsFor(gateway));
+    }
+
     private List<Write> dueDrops() {
         return state.values(Names.CLEARING).keySet().stream()
                 .map(key -> key.substring(Names.CLEARING.length()))

@@ -63,7 +63,9 @@ final class FetchPhase {
             if (group.isOwn(ranked.part())) {
                 mayHaveMore |= ranked.place() == brief.page().top() - 1
                         && brief.page().top() < search.page().top();
-                if (search.fetch().source() != null && ranked.hit().document().source().length == 0) {
+                if (search.fetch().source() != null
+                        && ranked.hit().document().source().length == 0
+                        && ranked.hit().packed() == null) {
                     bare.add(ranked);
                 }
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.hits.PackedSource;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -40,6 +41,11 @@ final class GroupSearch {
     private final SearchMemory.Reservation memory;
     private final LongAccumulator lagMillis;
     private final AtomicBoolean timedOut;
+
+    /** Null if all sources must come whole. */
+    private final @Nullable KnownTables tables;
+
+    private KnownTables.@Nullable Offer offered;
     private List<Part> parts = List.of();
     private IndexerMessages.@Nullable Drafts drafts;
     private Runnable hurry = () -> {};
@@ -57,7 +63,9 @@ final class GroupSearch {
             ReplicaSelector selector,
             Scatter.Group group,
             IndexerMessages.Asker asker,
-            Scatter.Caller caller) {
+            Scatter.Caller caller,
+            @Nullable KnownTables tables) {
+        this.tables = tables;
         this.state = state;
         this.selector = selector;
         this.group = group;
@@ -136,8 +144,17 @@ final class GroupSearch {
     }
 
     private CompletableFuture<Done> search(Search wanted, @Nullable Statistics statistics, boolean drafting) {
+        KnownTables.Offer offer = tables == null
+                ? null
+                : tables.offerFor(group.targets().getFirst().partition());
         return ask((ticketed, again) -> new IndexerMessages.SearchPartitions(
-                        group.targets(), wanted, statistics, drafting, ticketed, again))
+                        group.targets(),
+                        wanted,
+                        statistics,
+                        drafting,
+                        ticketed,
+                        again,
+                        offer == null ? null : offer.wanted))
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
                     lagMillis.accumulate(answer.lagMillis());
@@ -146,6 +163,10 @@ final class GroupSearch {
                     parts = new ArrayList<>(answer.found().parts());
                     drafts = answer.found().drafts();
                     lastWanted = wanted;
+                    offered = offer;
+                    if (offer != null && answer.table() != null) {
+                        offer.learn(answer.table());
+                    }
                     expansions = answer.found().expansions();
                     expansions.forEach(word -> spellings.put(word.name(), word.nearest()));
                     return Done.DONE;
@@ -166,8 +187,7 @@ final class GroupSearch {
             List<Bm25> whole = draft.scorers(statistics);
             List<SearchHit> hits = new ArrayList<>(part.best().size());
             for (SearchHit hit : part.best()) {
-                hits.add(new SearchHit(
-                        draft.hits().get(hits.size()).score(whole), hit.sort(), hit.document(), hit.details()));
+                hits.add(hit.withScore(draft.hits().get(hits.size()).score(whole)));
             }
             hits.sort(page::compare);
             if (hits.size() == page.top()) {
@@ -190,6 +210,29 @@ final class GroupSearch {
         int shard = Write.shardOf(Names.nameOf(index), id, state.shards().size());
         return ask((ticketed, again) ->
                 new IndexerMessages.GetDocument(shard, 0, index, id, IndexerMessages.GetDocument.ANY_SIZE));
+    }
+
+    /** Gives those of these hits that are its own the sources that came packed. */
+    void unpack(List<Ranking.Ranked> shown) {
+        for (int scope = 0; scope < parts.size(); scope++) {
+            Part part = parts.get(scope);
+            List<SearchHit> hits = null;
+            long moreBytes = 0;
+            for (Ranking.Ranked ranked : shown) {
+                PackedSource packed = ranked.part().scope() == scope && isOwn(ranked.part())
+                        ? ranked.hit().packed()
+                        : null;
+                if (packed != null) {
+                    byte[] source = requireNonNull(offered).unpack(packed);
+                    hits = hits == null ? new ArrayList<>(part.best()) : hits;
+                    hits.set(ranked.place(), ranked.hit().withSource(source));
+                    moreBytes += source.length;
+                }
+            }
+            if (hits != null) {
+                enlarge(part.withHits(hits), moreBytes);
+            }
+        }
     }
 
     /** Replaces a part by one that has more of its sources. */

@@ -89,8 +89,7 @@ record Rescoring(List<Stage> stages, int top) {
         }
 
         Candidate withScore(float score) {
-            SearchHit hit = ranked.hit();
-            return new Candidate(ranked.with(new SearchHit(score, hit.sort(), hit.document(), hit.details())), scores);
+            return new Candidate(ranked.with(ranked.hit().withScore(score)), scores);
         }
     }
 

@@ -56,6 +56,7 @@ final class Rounds {
     /** Whether the page comes after so many hits that their sources are best left out. */
     private final boolean late;
 
+    private final boolean packs;
     private final List<GroupSearch> groups;
     private final Map<GroupSearch, FetchPhase> fetches = new LinkedHashMap<>();
     private @Nullable Statistics statistics;
@@ -69,7 +70,9 @@ final class Rounds {
             ReplicaSelector selector,
             List<Scatter.Group> groups,
             Search search,
-            Scatter.Caller caller) {
+            Scatter.Caller caller,
+            KnownTables tables) {
+        this.packs = sparesSources(search);
         this.loop = loop;
         this.hurries = caller.parameters().preference().isEmpty();
         this.search = search;
@@ -77,7 +80,7 @@ final class Rounds {
         this.brief = briefOf(search, groups.size(), false);
         IndexerMessages.Asker asker = askerOf(caller, groups.size());
         this.groups = groups.stream()
-                .map(group -> new GroupSearch(state, selector, group, asker, caller))
+                .map(group -> new GroupSearch(state, selector, group, asker, caller, packs ? tables : null))
                 .toList();
     }
 
@@ -88,23 +91,26 @@ final class Rounds {
                 && search.fetch().source() != null;
     }
 
+    /** Details come from the view that found the hit, so its source comes with them. */
+    private static boolean sparesSources(Search search) {
+        return !search.hasDetails()
+                && SourceFilter.ALL.equals(search.fetch().source())
+                && search.page().top() <= MOST_HITS_TO_SPARE_SOURCES;
+    }
+
     /** What each of some groups is asked first. */
     static Search briefOf(Search search, int groups, boolean draft) {
         int all = search.page().top();
         int likely = Ranking.share(all, groups, DEVIATIONS_OF_HITS) + 1;
         // The groups of a collapse span partitions, so one partition may have a hit of each.
         int top = search.page().collapse() != null ? all : draft ? likely + SPARE_HITS : Math.min(all, likely);
-        // Details come from the view that found the hit, so its source comes with them.
-        boolean spares = !search.hasDetails()
-                && SourceFilter.ALL.equals(search.fetch().source())
-                && all <= MOST_HITS_TO_SPARE_SOURCES;
         // One source that is lacking costs the whole search a round, so each sends as many as the luckiest is likely to
         // need.
         double deviationsOfLuckiest = Math.sqrt(2 * Math.log(groups));
         return search.withTop(
                 top,
                 isLate(search) ? Math.max(0, Ranking.share(search.fetch().from(), groups, -DEVIATIONS_OF_HITS)) : 0,
-                spares ? Math.min(top, Ranking.share(all, groups, deviationsOfLuckiest)) : top);
+                sparesSources(search) ? Math.min(top, Ranking.share(all, groups, deviationsOfLuckiest)) : top);
     }
 
     static IndexerMessages.Asker askerOf(Scatter.Caller caller, int groups) {
@@ -204,7 +210,7 @@ final class Rounds {
         if (!again.isEmpty()) {
             return Futures.all(again).thenCompose(done -> complete());
         }
-        if (!late && !drafted && brief.fetch().to() == search.page().top()) {
+        if (!late && !drafted && !packs && brief.fetch().to() == search.page().top()) {
             return completedFuture(this);
         }
         List<Ranking.Ranked> best = Ranking.best(search, parts());
@@ -216,7 +222,13 @@ final class Rounds {
                 fetch.complete(best, statistics, asked);
             }
         }
-        return asked.isEmpty() ? completedFuture(this) : Futures.all(asked).thenCompose(done -> complete());
+        if (!asked.isEmpty()) {
+            return Futures.all(asked).thenCompose(done -> complete());
+        }
+        if (packs) {
+            groups.forEach(group -> group.unpack(best));
+        }
+        return completedFuture(this);
     }
 
     /** A spelling that came or went in one group changes which of the others' get a place. Those groups search again. */

@@ -48,9 +48,11 @@ final class Scatter {
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_HISTORIES = 1024;
     private static final int MOST_CACHED_GROUPS = 64;
+    private static final int SEARCH_BYTES_PER_TABLE_BYTE = 8;
 
     private final Access access;
     private final Network network;
+    private final KnownTables tables;
 
     /** By token, since each has queues of its own on the indexers, and searches of its own cost. */
     private final Map<String, Traffic> traffic = new HashMap<>();
@@ -63,7 +65,8 @@ final class Scatter {
 
     private long groupsVersion;
 
-    Scatter(Access access, Network network) {
+    Scatter(Access access, Network network, SearchMemory memory) {
+        this.tables = new KnownTables(access.loop, memory.mostForOne() / SEARCH_BYTES_PER_TABLE_BYTE);
         this.access = access;
         this.network = network;
     }
@@ -94,7 +97,7 @@ final class Scatter {
     CompletableFuture<Rounds> search(ClusterState state, Search search, Caller caller) {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
         if (caller.pin() != null) {
-            return new Rounds(access.loop, state, selector, caller.pin().groups(), search, caller).run();
+            return new Rounds(access.loop, state, selector, caller.pin().groups(), search, caller, tables).run();
         }
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
@@ -106,7 +109,7 @@ final class Scatter {
                             : selector.byTurn(group.replicas(), preference.hashCode()),
                     group.targets()));
         }
-        return new Rounds(access.loop, state, selector, chosen, search, caller).run(historyOf(search));
+        return new Rounds(access.loop, state, selector, chosen, search, caller, tables).run(historyOf(search));
     }
 
     private DraftHistory historyOf(Search search) {

@@ -52,7 +52,7 @@ public final class SearchClient {
     public SearchClient(Loop loop, Network network, Metadata metadata, Tails tails, SearchMemory memory, String node) {
         this.access = new Access(loop, network, metadata, node, tails);
         this.indexers = new ReplicaSelector(access, network);
-        this.scatter = new Scatter(access, network);
+        this.scatter = new Scatter(access, network, memory);
         this.searching = new Searching(access, scatter, memory);
         PinClient pins = new PinClient(access, scatter, indexers);
         this.scrolling = new Scrolling(loop, pins, searching);

@@ -9,6 +9,7 @@ import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.HitsAhead;
+import dev.shardlog.index.sources.Packing;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.syntax.StringSyntax;
@@ -146,7 +147,11 @@ public final class Searches {
         HitsAhead ahead = asker.lease() == null
                 ? null
                 : pins.use(asker.token(), asker.lease()).hitsAheadIn(asked.targets());
+        Packing packing = asked.packing() == null ? null : new Packing(asked.packing());
         return run(asker, asked.targets(), scopesOf(asked.search()), replicas, (views, budget) -> {
+                    if (packing != null) {
+                        budget.pack(packing);
+                    }
                     SearchPlan plan = asked.search().plan();
                     if (plan != null && plan.timeoutMillis() != SearchPlan.NO_TIMEOUT) {
                         budget.limitTime(around.loop()::nowNs, plan.timeoutMillis());
@@ -162,8 +167,11 @@ public final class Searches {
                             ? finder.draft(views, search, budget)
                             : finder.search(views, search, asked.statistics(), budget, ahead);
                 })
-                .thenApply(found ->
-                        new IndexerMessages.Searched(found.result(), workers.loadOf(asker.token()), found.lagMillis()));
+                .thenApply(found -> new IndexerMessages.Searched(
+                        found.result(),
+                        workers.loadOf(asker.token()),
+                        found.lagMillis(),
+                        packing == null ? null : packing.lesson()));
     }
 
     public CompletableFuture<IndexerMessages.LookedUp> lookUp(

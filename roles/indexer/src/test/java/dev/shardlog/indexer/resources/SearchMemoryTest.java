@@ -223,7 +223,8 @@ class SearchMemoryTest {
                     null,
                     false,
                     new IndexerMessages.Asker("", 0, SMALL),
-                    true);
+                    true,
+                    null);
             assertThatThrownBy(() -> rig.world.await(gateway.network()
                             .call(rig.nodes.get("indexer-1").address(), request, Duration.ofSeconds(5))))
                     .isInstanceOfSatisfying(

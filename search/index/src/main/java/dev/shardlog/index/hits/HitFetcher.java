@@ -9,7 +9,9 @@ import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Join;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.sources.Packing;
 import dev.shardlog.query.hits.FetchOptions;
+import dev.shardlog.query.hits.PackedSource;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
@@ -46,20 +48,31 @@ public final class HitFetcher {
     }
 
     public List<SearchHit> fetch(List<TopHits.Candidate> chosen) throws IOException {
+        return fetch(chosen, null);
+    }
+
+    /** @param packing null if all sources must be whole */
+    public List<SearchHit> fetch(List<TopHits.Candidate> chosen, @Nullable Packing packing) throws IOException {
         List<SearchHit> hits = new ArrayList<>();
         for (TopHits.Candidate hit : chosen) {
-            hits.add(fetch(hit, fetch.covers(hits.size()) ? fetch.source() : null));
+            hits.add(fetch(hit, fetch.covers(hits.size()) ? fetch.source() : null, packing));
         }
         return hits;
     }
 
     /** @param filter null for no source */
-    private SearchHit fetch(TopHits.Candidate hit, @Nullable SourceFilter filter) throws IOException {
+    private SearchHit fetch(TopHits.Candidate hit, @Nullable SourceFilter filter, @Nullable Packing packing)
+            throws IOException {
         if (page.scored() && !Float.isFinite(hit.score())) {
             throw Failure.invalid("the boosts are so large that a score overflows");
         }
         SegmentDocuments documents = hit.segment().leaf().documents();
-        Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
+        SegmentDocuments.Stored stored = packing != null && SourceFilter.ALL.equals(filter)
+                ? documents.read(hit.doc(), packing)
+                : new SegmentDocuments.Stored(
+                        filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc()), null);
+        Document whole = stored.document();
+        PackedSource packed = stored.packed();
         byte[] source = filter == null ? whole.source() : budget.filtering.apply(shown, filter, whole.source());
         String path = hit.segment().path();
         if (!path.isEmpty() && filter != null) {
@@ -70,6 +83,7 @@ public final class HitFetcher {
             keys = Stream.concat(keys.stream(), Stream.of(hit.keys().getLast())).toList();
         }
         long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
+        bytes += packed == null ? 0 : packed.skeleton().length + packed.codes().length;
         for (Key key : keys) {
             bytes += KEY_BYTES + key.termBytes();
         }
@@ -80,7 +94,7 @@ public final class HitFetcher {
                         .toString();
         budget.keep(bytes + (place == null ? 0 : 2L * place.length()));
         return new SearchHit(
-                hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source), place);
+                hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source), place, packed);
     }
 
     /** Where a nested object lies in its document, from the outermost path in. */

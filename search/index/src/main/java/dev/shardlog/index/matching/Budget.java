@@ -1,6 +1,7 @@
 package dev.shardlog.index.matching;
 
 import dev.shardlog.index.analysis.WorkMeter;
+import dev.shardlog.index.sources.Packing;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFiltering;
@@ -48,6 +49,7 @@ public final class Budget {
     private BooleanSupplier late = () -> false;
     private volatile boolean timedOut;
     private @Nullable Profiling profiling;
+    private @Nullable Packing packing;
 
     /** @param partition the first of those that are searched together */
     public record Profiling(LongSupplier nowNs, String indexer, int partition) {}
@@ -70,6 +72,15 @@ public final class Budget {
 
     public @Nullable Profiling profiling() {
         return profiling;
+    }
+
+    /** Call before the search begins, if the sources of its hits may stay packed. */
+    public void pack(Packing allowed) {
+        packing = allowed;
+    }
+
+    public @Nullable Packing packing() {
+        return packing;
     }
 
     /** If it is, the caller leaves out what it was about to do, and the answer says so. */

@@ -131,8 +131,10 @@ final class HitFinder {
 
     private List<SearchHit> fetch(Search.Scope scope, Translator translator, List<TopHits.Candidate> chosen)
             throws IOException {
-        List<SearchHit> hits = new HitFetcher(scope, search.page(), search.fetch(), budget).fetch(chosen);
-        return scope.details().isEmpty() ? hits : new HitDetailer(scope, translator, budget).add(0, chosen, hits);
+        HitFetcher fetcher = new HitFetcher(scope, search.page(), search.fetch(), budget);
+        return scope.details().isEmpty()
+                ? fetcher.fetch(chosen, budget.packing())
+                : new HitDetailer(scope, translator, budget).add(0, chosen, fetcher.fetch(chosen));
     }
 
     /** Judges by the largest segment. Asking each would cost a small search as much as running it. */

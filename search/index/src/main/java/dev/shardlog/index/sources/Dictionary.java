@@ -9,6 +9,7 @@ import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
+import dev.shardlog.documents.writes.TokenTable;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -59,7 +60,8 @@ public final class Dictionary {
             WeakReference<Dictionary> known = OPEN.get(ByteBuffer.wrap(bytes));
             Dictionary dictionary = known == null ? null : known.get();
             if (dictionary == null) {
-                dictionary = new Dictionary(bytes, Tokens.isTable(bytes) ? Tokens.read(bytes) : null);
+                dictionary =
+                        new Dictionary(bytes, TokenTable.isTable(bytes) ? new Tokens(TokenTable.decode(bytes)) : null);
                 OPEN.put(dictionary.key, new WeakReference<>(dictionary));
             }
             return dictionary;
@@ -74,7 +76,7 @@ public final class Dictionary {
     static Dictionary trainedOn(List<byte[]> samples, List<byte[]> others) {
         Dictionary ofZstd = ofZstd(samples);
         Tokens chosen = TokenTrainer.trainOn(samples);
-        Dictionary ofTokens = new Dictionary(chosen.table(), chosen);
+        Dictionary ofTokens = new Dictionary(chosen.table().encode(), chosen);
         double ratio = ofTokens.ratioOn(others);
         return ratio <= Compressor.POOR && ratio <= WORTH_OF_TOKENS * ofZstd.ratioOn(others) ? ofTokens : ofZstd;
     }
@@ -130,13 +132,20 @@ public final class Dictionary {
         }
     }
 
+    /** Null unless the text that begins there is a byte and then codes. */
+    @Nullable
+    TokenTable tableOf(byte[] packed, int from) {
+        return tokens != null && packed[from] == Compressor.BY_TOKENS ? tokens.table() : null;
+    }
+
     byte[] decompress(byte[] packed, int from, int to, int length) throws IOException {
         byte[] plain = new byte[length];
         if (length == 0) {
             return plain;
         }
-        if (tokens != null && packed[from] == Compressor.BY_TOKENS) {
-            tokens.read(packed, from + 1, to, plain);
+        TokenTable table = tableOf(packed, from);
+        if (table != null) {
+            table.read(packed, from + 1, to, plain);
         } else {
             byZstd(packed, tokens == null ? from : from + 1, to, plain);
         }

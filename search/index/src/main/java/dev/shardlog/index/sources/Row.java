@@ -123,6 +123,10 @@ public record Row(byte[] bytes) {
         return new Document(id(), version(), seqNo(), Cut.join(skeleton(), text));
     }
 
+    public Document withoutSource() {
+        return new Document(id(), version(), seqNo(), new byte[0]);
+    }
+
     private int keyEnd() {
         return KEY + (Bytes.getInt(bytes, SHARD_AND_KEY) & 0xFFFF);
     }

@@ -1,5 +1,7 @@
 package dev.shardlog.index.sources;
 
+import dev.shardlog.documents.writes.TokenTable;
+import dev.shardlog.query.hits.PackedSource;
 import dev.shardlog.runtime.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's documents, in the order of their numbers in Lucene. Only the dictionaries are kept on the heap. The tables
@@ -142,6 +145,19 @@ public final class SourceFile implements Closeable {
         /** @param row any that the document has had with this text */
         public byte[] text(Row row) throws IOException {
             return dictionary.decompress(bytes, textAt, bytes.length, row.textBytes());
+        }
+
+        /** The source of a row with this text, if it can go to a gateway as it is stored. */
+        public @Nullable PackedSource packed(Row row, Packing packing) {
+            TokenTable table = row.textBytes() == 0 ? null : dictionary.tableOf(bytes, textAt);
+            int place = table == null ? -1 : packing.placeOf(table);
+            return place < 0
+                    ? null
+                    : new PackedSource(
+                            place,
+                            row.skeleton(),
+                            Arrays.copyOfRange(bytes, textAt + 1, bytes.length),
+                            row.textBytes());
         }
     }
 

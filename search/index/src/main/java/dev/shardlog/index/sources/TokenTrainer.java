@@ -1,5 +1,6 @@
 package dev.shardlog.index.sources;
 
+import dev.shardlog.documents.writes.TokenTable;
 import java.util.List;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
@@ -17,20 +18,20 @@ final class TokenTrainer {
     private TokenTrainer() {}
 
     static Tokens trainOn(List<byte[]> samples) {
-        int most = Tokens.CODES - Tokens.SINGLES;
-        Tokens tokens = new Tokens(new long[0]);
+        int most = TokenTable.CODES - TokenTable.SINGLES;
+        Tokens tokens = new Tokens(new TokenTable(new long[0]));
         int next = 0;
         for (int round = 1; round <= ROUNDS; round++) {
             int wanted = Math.min(most, most * round / FULL_AT);
             LongIntHashMap uses = new LongIntHashMap();
-            int[] ofCodes = new int[Tokens.CODES];
+            int[] ofCodes = new int[TokenTable.CODES];
             for (int bytes = 0, taken = 0; bytes < BYTES_PER_TOKEN * wanted && taken < samples.size(); taken++) {
                 byte[] sample = samples.get(next++ % samples.size());
                 count(tokens, sample, ofCodes, uses, round < ROUNDS);
                 bytes += sample.length;
             }
-            for (int code = Tokens.SINGLES; code < ofCodes.length; code++) {
-                uses.addTo(tokens.token(code), ofCodes[code]);
+            for (int code = TokenTable.SINGLES; code < ofCodes.length; code++) {
+                uses.addTo(tokens.table().token(code), ofCodes[code]);
             }
             tokens = commonest(uses, wanted);
         }
@@ -39,14 +40,14 @@ final class TokenTrainer {
 
     private static void count(Tokens tokens, byte[] sample, int[] ofCodes, LongIntHashMap ofPairs, boolean joins) {
         long before = 0;
-        for (int at = 0; at < sample.length; at += Tokens.lengthOf(before)) {
+        for (int at = 0; at < sample.length; at += TokenTable.lengthOf(before)) {
             int code = tokens.codeAt(sample, at);
-            long token = tokens.token(code);
+            long token = tokens.table().token(code);
             ofCodes[code]++;
-            int first = Tokens.lengthOf(before);
-            int both = first + Tokens.lengthOf(token);
-            if (joins && at > 0 && both <= Tokens.LONGEST) {
-                ofPairs.addTo(Tokens.tokenOf(before | (token << (Byte.SIZE * first)), both), 1);
+            int first = TokenTable.lengthOf(before);
+            int both = first + TokenTable.lengthOf(token);
+            if (joins && at > 0 && both <= TokenTable.LONGEST) {
+                ofPairs.addTo(TokenTable.tokenOf(before | (token << (Byte.SIZE * first)), both), 1);
             }
             before = token;
         }
@@ -75,6 +76,6 @@ final class TokenTrainer {
                 chosen.add(token);
             }
         }
-        return new Tokens(chosen.toArray());
+        return new Tokens(new TokenTable(chosen.toArray()));
     }
 }

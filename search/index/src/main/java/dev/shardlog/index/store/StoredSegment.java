@@ -5,8 +5,10 @@ import dev.shardlog.index.columns.ChildSpace;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.SegmentColumns;
 import dev.shardlog.index.columns.SegmentDocuments;
+import dev.shardlog.index.sources.Packing;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
+import dev.shardlog.query.hits.PackedSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,10 +113,17 @@ public final class StoredSegment {
         }
 
         @Override
+        public Stored read(int doc, Packing packing) throws IOException {
+            SourceFile.Entry entry = sources.newReader().entry(doc);
+            Row row = changed.rowOf(doc, entry);
+            PackedSource packed = entry.packed(row, packing);
+            return new Stored(packed == null ? row.with(entry.text(row)) : row.withoutSource(), packed);
+        }
+
+        @Override
         public Document withoutSource(int doc) throws IOException {
             Row newer = changed.get(doc);
-            Row row = newer != null ? newer : sources.newReader().row(doc);
-            return new Document(row.id(), row.version(), row.seqNo(), new byte[0]);
+            return (newer != null ? newer : sources.newReader().row(doc)).withoutSource();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.shardlog.documents.writes.TokenTable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +42,7 @@ class DictionaryTest {
     @Test
     void anyTextComesBackByTheStoredTokens() throws IOException {
         Dictionary trained = ofProse();
-        assertThat(Tokens.isTable(trained.bytes())).isTrue();
+        assertThat(TokenTable.isTable(trained.bytes())).isTrue();
         Dictionary stored = Dictionary.shared(trained.bytes().clone());
 
         for (int trial = 0; trial < 3000; trial++) {
@@ -63,8 +64,8 @@ class DictionaryTest {
     void theSameSamplesGiveTheSameTokens() {
         List<byte[]> texts = Stream.generate(() -> prose(400)).limit(100).toList();
 
-        assertThat(TokenTrainer.trainOn(texts).table())
-                .isEqualTo(TokenTrainer.trainOn(texts).table());
+        assertThat(TokenTrainer.trainOn(texts).table().encode())
+                .isEqualTo(TokenTrainer.trainOn(texts).table().encode());
     }
 
     @Test
@@ -87,7 +88,7 @@ class DictionaryTest {
 
         Dictionary dictionary = Dictionary.trainedOn(texts.subList(50, 400), texts.subList(0, 50));
 
-        assertThat(Tokens.isTable(dictionary.bytes())).isFalse();
+        assertThat(TokenTable.isTable(dictionary.bytes())).isFalse();
         assertThat(dictionary.ratioOn(texts)).isLessThan(0.1);
     }
 

@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.hits.PackedSource;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Expansion;
 import dev.shardlog.query.model.SourceFilter;
@@ -15,6 +16,7 @@ import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +169,7 @@ public final class IndexerMessages {
      * @param statistics null if the search needs none, or these partitions are all there are
      * @param drafts asks for the {@link Drafts} too, in place of giving statistics
      * @param evenIfLagging false while the caller may still find a replica that is up to date
+     * @param packing null if all sources must come whole
      */
     @Compact
     @WireName("indexer.search-partitions")
@@ -176,12 +179,24 @@ public final class IndexerMessages {
             @Nullable Statistics statistics,
             boolean drafts,
             Asker asker,
-            boolean evenIfLagging)
+            boolean evenIfLagging,
+            @Since(value = PackedSource.LEVEL, hint = true) PackedSource.@Nullable Wanted packing)
             implements Request<Searched>, Request.ServesQuery {}
 
-    /** @param lagMillis it reflects every write that was acknowledged this long before the search began */
+    /**
+     * @param lagMillis it reflects every write that was acknowledged this long before the search began
+     * @param table one that would have let a source stay packed, if the gateway has asked to learn one
+     */
     @Compact
-    public record Searched(Parts found, Load load, long lagMillis) implements WithLoad {}
+    public record Searched(
+            Parts found,
+            Load load,
+            long lagMillis,
+            @Since(PackedSource.LEVEL) byte @Nullable [] table) implements WithLoad {
+        public Searched(Parts found, Load load, long lagMillis) {
+            this(found, load, lagMillis, null);
+        }
+    }
 
     /** Counts the terms that suggestions are chosen from. */
     @Compact
