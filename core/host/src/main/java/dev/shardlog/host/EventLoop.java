@@ -208,8 +208,20 @@ public final class EventLoop implements Loop, AutoCloseable {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 CompletableFuture<T> result = new CompletableFuture<>();
-                executor.execute(() -> guard(() -> Worker.perform(EventLoop.this, task, result)));
+                start(task, result, () -> {});
                 return result;
+            }
+
+            @Override
+            public <T> void start(Callable<T> task, CompletableFuture<T> result, Runnable freed) {
+                Callable<T> freeing = () -> {
+                    try {
+                        return task.call();
+                    } finally {
+                        freed.run();
+                    }
+                };
+                executor.execute(() -> guard(() -> Worker.perform(EventLoop.this, freeing, result)));
             }
         };
     }

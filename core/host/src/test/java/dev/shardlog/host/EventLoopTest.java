@@ -54,6 +54,19 @@ class EventLoopTest {
     }
 
     @Test
+    void aWorkerIsFreedWhileTheLoopIsHeldUp() {
+        CompletableFuture<Integer> result = new CompletableFuture<>();
+        Semaphore freed = new Semaphore(0);
+        assertThat(loop.call(() -> {
+                    loop.worker("search").start(() -> 7, result, freed::release);
+                    freed.acquire();
+                    return result.isDone();
+                }))
+                .isFalse();
+        assertThat(result.join()).isEqualTo(7);
+    }
+
+    @Test
     void nothingRunsAfterAFailedSync() {
         IOException failedSync = new IOException("fsync");
         CompletableFuture<?> sync = loop.worker("disk").run(() -> {

@@ -28,9 +28,6 @@ public record IndexerTuning(
         long poolBytes) {
     private static final long USUAL_WRITE_BYTES = 1024;
 
-    /** A search worker waits a fifth of its time for the busy loop to hand it the next. See journal/where-the-time-goes.md. */
-    private static final int CORES_PER_SPARE_WORKER = 4;
-
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchWorkers, int packBytes) {
         this(
@@ -67,7 +64,7 @@ public record IndexerTuning(
                 Duration.ofMillis(250),
                 plan.bufferBytes(),
                 plan.cacheBytes(),
-                Math.max(2, cores + cores / CORES_PER_SPARE_WORKER),
+                Math.max(2, cores),
                 8 << 20,
                 plan.common().searchBytes(),
                 plan.fieldBytes(),

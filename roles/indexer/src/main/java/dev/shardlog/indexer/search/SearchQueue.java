@@ -3,12 +3,10 @@ package dev.shardlog.indexer.search;
 import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.messages.StandingQueue;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
 
 /** The searches of one token on one indexer, and what they have cost. */
 final class SearchQueue {
@@ -25,9 +23,7 @@ final class SearchQueue {
 
     private static final double LONGEST_HEALTHY_NS = Duration.ofMillis(500).toNanos();
 
-    record Waiting(long sinceNs, long ticket, CompletableFuture<Worker> worker) {}
-
-    final Deque<Waiting> waiting = new ArrayDeque<>();
+    final Deque<SearchTask<?>> waiting = new ArrayDeque<>();
 
     /** The time of workers that it has had. The queue with the least goes next. */
     double servedNs;
@@ -56,8 +52,7 @@ final class SearchQueue {
         return meanNs;
     }
 
-    void end(double chargedNs, long tookNs) {
-        running--;
+    void settle(double chargedNs, long tookNs) {
         servedNs += tookNs - chargedNs;
         measured = Math.min(measured + 1, MEMORY);
         // One stall must not make a short queue look like an overload.

@@ -1,7 +1,6 @@
 package dev.shardlog.indexer.search;
 
 import dev.shardlog.query.messages.Load;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
@@ -12,11 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that run searches, about one for each core. Each token has a queue, and the queues share the workers' time evenly. What
+ * The workers that run searches, one for each core. Each token has a queue, and the queues share the workers' time evenly. What
  * finds no worker waits here and not in the kernel, so the gateways hear of it at once. See journal/one-pool-one-score.md.
+ *
+ * <p>A worker takes its next search itself, since on full cores the loop may be milliseconds away. So the queues are under this object's
+ * lock. See journal/full-copies.md.
  *
  * <p>They share the cores evenly with inverting and merging, and all three give way to the loops and to applying.
  *
@@ -73,10 +76,14 @@ public final class SearchWorkers {
             idleInBackground.add(loop.backgroundWorker("search-" + (count + worker)));
         }
         loop.every(FADE_PERIOD, () -> {
-            queues.values().removeIf(SearchQueue::fade);
-            queues.values().forEach(queue -> queue.compareWith(queues.values()));
+            fade();
             dispatch();
         });
+    }
+
+    private synchronized void fade() {
+        queues.values().removeIf(SearchQueue::fade);
+        queues.values().forEach(queue -> queue.compareWith(queues.values()));
     }
 
     /** Unlike one worker, it runs several tasks at a time. It fails as {@code OVERLOADED} rather than run one late. */
@@ -89,27 +96,29 @@ public final class SearchWorkers {
         return new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
-                return enqueue(queues.computeIfAbsent(token, unseen -> new SearchQueue(loop)), ticket, task);
+                CompletableFuture<T> result = enqueue(token, ticket, task);
+                dispatch();
+                return result;
             }
         };
     }
 
     /** Fails the tasks with this ticket that have not begun. */
-    public void cancel(String token, long ticket) {
+    public synchronized void cancel(String token, long ticket) {
         SearchQueue queue = queues.get(token);
         if (queue != null) {
             queue.waiting.stream()
-                    .filter(each -> each.ticket() == ticket)
+                    .filter(each -> each.ticket == ticket)
                     .forEach(each -> drop(each, Load.cancelled()));
-            queue.waiting.removeIf(each -> each.ticket() == ticket);
+            queue.waiting.removeIf(each -> each.ticket == ticket);
         }
     }
 
-    private void drop(SearchQueue.Waiting waiting, Failure failure) {
-        loop.execute(() -> waiting.worker().completeExceptionally(failure));
+    private void drop(SearchTask<?> search, Failure failure) {
+        loop.execute(() -> search.result.completeExceptionally(failure));
     }
 
-    public Load loadOf(String token) {
+    public synchronized Load loadOf(String token) {
         SearchQueue queue = queues.get(token);
         return queue == null ? Load.IDLE : queue.load(isCold());
     }
@@ -124,27 +133,27 @@ public final class SearchWorkers {
 
     /** Runs the work on an idle worker, or not at all. One worker stays free for the next search. Any thread may call. */
     void offer(Runnable work) {
-        loop.execute(() -> {
-            if (idle.size() > 1) {
-                Worker worker = idle.removeFirst();
-                loop.after(
-                        worker.run(() -> {
-                            work.run();
-                            return Done.DONE;
-                        }),
-                        () -> {
-                            idle.addFirst(worker);
-                            dispatch();
-                        });
-            }
-        });
+        Worker worker = takeSpare();
+        if (worker != null) {
+            worker.start(Executors.callable(work), new CompletableFuture<>(), () -> {
+                synchronized (this) {
+                    idle.addFirst(worker);
+                }
+                dispatch();
+            });
+        }
+    }
+
+    private synchronized @Nullable Worker takeSpare() {
+        return idle.size() > 1 ? idle.removeFirst() : null;
     }
 
     int count() {
         return count;
     }
 
-    private <T> CompletableFuture<T> enqueue(SearchQueue queue, long ticket, Callable<T> task) {
+    private synchronized <T> CompletableFuture<T> enqueue(String token, long ticket, Callable<T> task) {
+        SearchQueue queue = queues.computeIfAbsent(token, unseen -> new SearchQueue(loop));
         if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count
                 || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
             return CompletableFuture.failedFuture(Load.refusal());
@@ -152,37 +161,53 @@ public final class SearchWorkers {
         if (queue.waiting.isEmpty()) {
             queue.servedNs = Math.max(queue.servedNs, turnNs);
         }
-        SearchQueue.Waiting waiting = new SearchQueue.Waiting(loop.nowNs(), ticket, new CompletableFuture<>());
-        CompletableFuture<T> result = waiting.worker().thenCompose(worker -> worker.run(task));
-        queue.waiting.addLast(waiting);
+        SearchTask<T> search = new SearchTask<>(queue, ticket, task, loop.nowNs());
+        queue.waiting.addLast(search);
         queue.compareWith(queues.values());
-        dispatch();
-        return result;
+        long queuedAwakeNs = loop.awakeNs();
+        return search.result.whenComplete((value, error) -> settle(search, loop.awakeNs() - queuedAwakeNs));
     }
 
-    private void dispatch() {
-        while (true) {
-            SearchQueue next = null;
-            Deque<Worker> workers = null;
-            for (SearchQueue queue : queues.values()) {
-                Deque<Worker> usable = workersFor(queue);
-                if (usable != null && (next == null || queue.servedNs < next.servedNs)) {
-                    next = queue;
-                    workers = usable;
-                }
+    /** @param awakeNs for how long the node has run since the search came. A pause is no cost of the search's */
+    private synchronized void settle(SearchTask<?> search, long awakeNs) {
+        if (search.hasRun()) {
+            long tookNs = Math.min(search.tookNs, awakeNs);
+            search.queue.settle(search.chargedNs, tookNs);
+            if (isCold()) {
+                coldTasksLeft--;
+                coldNsLeft -= tookNs;
             }
-            if (next == null || workers == null) {
-                return;
-            }
-            turnNs = Math.max(turnNs, next.servedNs);
-            next.waiting.removeFirst().worker().complete(lend(workers, next));
         }
+    }
+
+    /** Any thread may call, but not with the lock, since waking a worker may cost the caller its core. */
+    private void dispatch() {
+        for (Runnable start = next(); start != null; start = next()) {
+            start.run();
+        }
+    }
+
+    /** Pairs the search whose turn it is with an idle worker, and returns what starts it. */
+    private synchronized @Nullable Runnable next() {
+        SearchQueue next = null;
+        Deque<Worker> workers = null;
+        for (SearchQueue queue : queues.values()) {
+            Deque<Worker> usable = workersFor(queue);
+            if (usable != null && (next == null || queue.servedNs < next.servedNs)) {
+                next = queue;
+                workers = usable;
+            }
+        }
+        if (next == null || workers == null) {
+            return null;
+        }
+        turnNs = Math.max(turnNs, next.servedNs);
+        return lend(workers, next.waiting.removeFirst());
     }
 
     /** The idle workers that the queue's first search may have now, if any. */
     private @Nullable Deque<Worker> workersFor(SearchQueue queue) {
-        while (!queue.waiting.isEmpty()
-                && loop.hasElapsed(queue.waiting.getFirst().sinceNs(), LONGEST_WAIT)) {
+        while (!queue.waiting.isEmpty() && loop.hasElapsed(queue.waiting.getFirst().sinceNs, LONGEST_WAIT)) {
             drop(queue.waiting.removeFirst(), isCold() ? Load.coldDrop() : Load.refusal());
         }
         Deque<Worker> workers = queue.costly ? idleInBackground : idle;
@@ -190,25 +215,18 @@ public final class SearchWorkers {
         return queue.waiting.isEmpty() || workers.isEmpty() || hasItsShare ? null : workers;
     }
 
-    /** A worker for one task, which pays for its time and gives the worker back. */
-    private Worker lend(Deque<Worker> workers, SearchQueue queue) {
+    /** The worker comes back as the first of the idle ones, and so hands the next search to itself. */
+    private <T> Runnable lend(Deque<Worker> workers, SearchTask<T> search) {
         Worker worker = workers.removeFirst();
-        double chargedNs = queue.begin();
-        long startNs = loop.awakeNs();
-        return new Worker() {
-            @Override
-            public <T> CompletableFuture<T> run(Callable<T> task) {
-                return worker.run(task).whenComplete((value, error) -> {
-                    long tookNs = loop.awakeNs() - startNs;
-                    queue.end(chargedNs, tookNs);
-                    if (isCold()) {
-                        coldTasksLeft--;
-                        coldNsLeft -= tookNs;
-                    }
-                    workers.addFirst(worker);
-                    dispatch();
-                });
+        search.chargedNs = search.queue.begin();
+        long startNs = loop.nowNs();
+        return () -> worker.start(search.work, search.result, () -> {
+            synchronized (this) {
+                search.tookNs = loop.nowNs() - startNs;
+                search.queue.running--;
+                workers.addFirst(worker);
             }
-        };
+            dispatch();
+        });
     }
 }

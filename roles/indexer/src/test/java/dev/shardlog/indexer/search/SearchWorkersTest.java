@@ -11,6 +11,8 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,38 @@ class SearchWorkersTest {
                 return new CompletableFuture<>();
             }
         };
+    }
+
+    @Test
+    void workersEmptyTheQueueWhileTheLoopIsHeldUp() {
+        Deque<Runnable> started = new ArrayDeque<>();
+        Worker threaded = new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                throw new AssertionError("it would wait for the loop");
+            }
+
+            @Override
+            public <T> void start(Callable<T> task, CompletableFuture<T> result, Runnable freed) {
+                started.add(() -> Worker.perform(node, task, result));
+                started.add(freed);
+            }
+        };
+        Loop loop = (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (proxy, method, arguments) ->
+                        method.getReturnType() == Worker.class ? threaded : method.invoke(node, arguments));
+        Worker shop = new SearchWorkers(loop, 2).of("shop");
+        List<CompletableFuture<Integer>> searches =
+                Stream.generate(() -> shop.run(ran::incrementAndGet)).limit(20).toList();
+
+        while (!started.isEmpty()) {
+            started.remove().run();
+        }
+        assertThat(ran).hasValue(20);
+        assertThat(searches).noneMatch(CompletableFuture::isDone);
+        assertThat(world.await(searches.getLast())).isEqualTo(20);
     }
 
     @Test
