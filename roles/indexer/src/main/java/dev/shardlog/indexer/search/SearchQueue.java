@@ -23,6 +23,18 @@ final class SearchQueue {
 
     private static final double LONGEST_HEALTHY_NS = Duration.ofMillis(500).toNanos();
 
+    /** Searches that come this many times as fast as it has lately served them are a surge. */
+    private static final double SURGE_TIMES = 1.5;
+
+    /** The share of that rate which is remembered a second later. */
+    private static final double USUAL_KEPT = 0.95;
+
+    /** Even the usual searches come in bursts of so many nanoseconds' worth. */
+    private static final long BURST_NS = Duration.ofMillis(100).toNanos();
+
+    /** Once a search has waited this long, those behind it are in danger of being dropped. */
+    private static final Duration LONGEST_PASSING_WAIT = Duration.ofMillis(1100);
+
     final Deque<SearchTask<?>> waiting = new ArrayDeque<>();
 
     /** The time of workers that it has had. The queue with the least goes next. */
@@ -33,6 +45,7 @@ final class SearchQueue {
     /** Whether it must keep out of the others' way. */
     boolean costly;
 
+    private final Loop loop;
     private final StandingQueue overload;
     private double meanNs;
     private int measured;
@@ -40,8 +53,35 @@ final class SearchQueue {
     /** The searches that have begun lately. */
     private double recent;
 
+    /** The highest rate that it has lately served without a backlog. */
+    private double usualPerS;
+
+    private long arrivedNs;
+
+    /** The longest time between two searches, since the last fading and in the period before. A pause sends those of its time at once. */
+    private long gapNs;
+
+    private long earlierGapNs;
+
     SearchQueue(Loop loop) {
+        this.loop = loop;
         this.overload = new StandingQueue(loop);
+        this.arrivedNs = loop.nowNs();
+    }
+
+    void add(SearchTask<?> search) {
+        gapNs = Math.max(gapNs, search.sinceNs - arrivedNs);
+        arrivedNs = search.sinceNs;
+        waiting.addLast(search);
+    }
+
+    /** Whether its backlog comes from a pause or a slow spell, and not from more searches, and has yet made none late. */
+    boolean mayPass() {
+        long waitedNs = waiting.isEmpty() ? 0 : loop.nowNs() - waiting.getFirst().sinceNs;
+        double cameInS = (double) (waitedNs + Math.max(gapNs, earlierGapNs) + BURST_NS) / 1e9;
+        return !overload.isStanding()
+                && waitedNs < LONGEST_PASSING_WAIT.toNanos()
+                && waiting.size() < SURGE_TIMES * usualPerS * cameInS;
     }
 
     /** Charges the mean at once, or a queue of slow searches would take every worker before it paid for one. */
@@ -63,10 +103,13 @@ final class SearchQueue {
 
     /** @param cold whether a backlog says nothing about an overload yet */
     Load load(boolean cold) {
-        double healthyNs = Math.clamp(
-                HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
-        double backlog = waitNs() / healthyNs;
-        return cold ? new Load((float) backlog, false) : overload.update(backlog);
+        return cold ? new Load((float) backlog(), false) : overload.update(backlog(), mayPass());
+    }
+
+    private double backlog() {
+        return waitNs()
+                / Math.clamp(
+                        HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
     }
 
     /** How long a new search would wait, at the present pace. */
@@ -78,9 +121,12 @@ final class SearchQueue {
         return running == 0 && waiting.isEmpty();
     }
 
-    /** Halves the count of recent searches, and returns whether there is nothing left to remember. */
+    /** Call it each second. Halves the count of recent searches, and returns whether there is nothing left to remember. */
     boolean fade() {
         recent /= 2;
+        usualPerS = Math.max(USUAL_KEPT * usualPerS, backlog() > 1 || overload.isStanding() ? 0 : recent);
+        earlierGapNs = gapNs;
+        gapNs = 0;
         return isIdle() && recent < 0.01;
     }
 

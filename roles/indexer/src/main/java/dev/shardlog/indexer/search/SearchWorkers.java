@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * others' runs only on a few background workers, whose threads give way to all others.
  */
 public final class SearchWorkers {
-    private static final int MAX_QUEUED_PER_WORKER = 256;
+    /** The bounds on waits come first, unless searches take under half a millisecond. */
+    private static final int MAX_QUEUED_PER_WORKER = 4096;
 
     /** By then its caller has asked another replica, so running it would only make later searches late too. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
@@ -107,9 +108,7 @@ public final class SearchWorkers {
     public synchronized void cancel(String token, long ticket) {
         SearchQueue queue = queues.get(token);
         if (queue != null) {
-            queue.waiting.stream()
-                    .filter(each -> each.ticket == ticket)
-                    .forEach(each -> drop(each, Load.cancelled()));
+            queue.waiting.stream().filter(each -> each.ticket == ticket).forEach(each -> drop(each, Load.cancelled()));
             queue.waiting.removeIf(each -> each.ticket == ticket);
         }
     }
@@ -155,14 +154,14 @@ public final class SearchWorkers {
     private synchronized <T> CompletableFuture<T> enqueue(String token, long ticket, Callable<T> task) {
         SearchQueue queue = queues.computeIfAbsent(token, unseen -> new SearchQueue(loop));
         if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count
-                || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
+                || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75 && !queue.mayPass())) {
             return CompletableFuture.failedFuture(Load.refusal());
         }
         if (queue.waiting.isEmpty()) {
             queue.servedNs = Math.max(queue.servedNs, turnNs);
         }
         SearchTask<T> search = new SearchTask<>(queue, ticket, task, loop.nowNs());
-        queue.waiting.addLast(search);
+        queue.add(search);
         queue.compareWith(queues.values());
         long queuedAwakeNs = loop.awakeNs();
         return search.result.whenComplete((value, error) -> settle(search, loop.awakeNs() - queuedAwakeNs));

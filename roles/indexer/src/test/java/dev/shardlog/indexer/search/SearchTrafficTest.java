@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -144,6 +145,40 @@ class SearchTrafficTest {
                 makeUnsteady(node);
             });
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2000", "5, 400"})
+    void aSlowSpellOfAllReplicasCostsOnlyTime(double slowness, int millis) {
+        tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(9));
+        tier.world.runFor(Duration.ofSeconds(4));
+        tier.indexers.keySet().forEach(name -> tier.slowness.put(name, slowness));
+        tier.world.after(Duration.ofMillis(millis), tier.slowness::clear);
+        finish(5);
+        assertThat(tier.millis(result -> result.refusal() != null)).isEmpty();
+    }
+
+    @Test
+    void aPauseOfAllReplicasCostsOnlyTime() {
+        tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(8));
+        tier.world.runFor(Duration.ofSeconds(4));
+        tier.indexers.values().forEach(SimNode::pause);
+        tier.world.after(Duration.ofSeconds(1), () -> tier.indexers.values().forEach(SimNode::resume));
+        finish(4);
+        assertThat(tier.millis(result -> result.refusal() != null)).isEmpty();
+    }
+
+    @Test
+    void aSlowSpellThatLastsIsAnOverload() {
+        tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(13));
+        tier.world.runFor(Duration.ofSeconds(4));
+        tier.indexers.keySet().forEach(name -> tier.slowness.put(name, 3.0));
+        finish(9);
+        assertThat(tier.p99(during(SHOP, 9, 13).and(result -> result.refusal() != null)))
+                .isLessThan(100);
+        assertThat(tier.millis(during(SHOP, 9, 13).and(result -> result.refusal() == null && result.tookMs() < 1000))
+                        .length)
+                .isGreaterThan((int) (0.85 * CAPACITY_PER_S / 3 * 4));
     }
 
     @Test

@@ -140,6 +140,15 @@ class SearchWorkersTest {
     }
 
     @Test
+    void aSecondOfCheapSearchesFitsInTheQueue() {
+        List<CompletableFuture<Integer>> searches = Stream.generate(
+                        () -> workers.of("shop").run(ran::incrementAndGet))
+                .limit(4 * 1000)
+                .toList();
+        assertThat(searches).noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
     void helpNeverTakesTheLastWorker() {
         for (int offer = 0; offer < 10; offer++) {
             workers.offer(ran::incrementAndGet);

@@ -6,6 +6,8 @@ import java.time.Duration;
 /**
  * Tells an overload from a burst, as CoDel does: a burst's queue drains, and an overload's stands. Refusing keeps the queue
  * short, so an overload is over only when it has been short for a while.
+ *
+ * <p>A queue of no more searches than usual comes from a pause or a slow spell, which mostly passes. So it may stand for longer.
  */
 public final class StandingQueue {
     /** The wait that a backlog of 1 stands for, unless the work itself is slow. */
@@ -13,6 +15,9 @@ public final class StandingQueue {
 
     /** A long backlog is an overload once its mean, times the seconds that it has stood, passes this. */
     private static final double BEGINS_AT = 12;
+
+    /** With the usual searches, it may pass so many times as much. */
+    private static final double PATIENCE = 4;
 
     private static final Duration ENDS_AFTER = Duration.ofSeconds(1);
 
@@ -30,14 +35,25 @@ public final class StandingQueue {
         this.loop = loop;
     }
 
-    /** Call it for each answer. */
-    public Load update(double backlog) {
+    public boolean isStanding() {
+        return standing;
+    }
+
+    /**
+     * Call it for each answer.
+     *
+     * @param mayPass whether the searches that wait are no more than usual, and can still be answered in time
+     */
+    public Load update(double backlog, boolean mayPass) {
         long nowNs = loop.awakeNs();
-        stood = last > 1 && backlog > 1 ? stood + last * (double) (nowNs - updatedNs) / 1e9 : 0;
+        double added = last * (double) (nowNs - updatedNs) / 1e9;
+        stood = last > 1 && backlog > 1 ? stood + (mayPass ? added / PATIENCE : added) : 0;
         lastLongNs = backlog > 1 ? nowNs : lastLongNs;
         last = backlog;
         updatedNs = nowNs;
-        standing = backlog > GREAT || stood > BEGINS_AT || (standing && !loop.hasBeenAwake(lastLongNs, ENDS_AFTER));
+        standing = (backlog > GREAT && !mayPass)
+                || stood > BEGINS_AT
+                || (standing && !loop.hasBeenAwake(lastLongNs, ENDS_AFTER));
         return new Load((float) backlog, standing);
     }
 }
