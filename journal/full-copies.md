@@ -1,0 +1,60 @@
+# Full copies, and queues that pass
+
+**Problem.** At [full size](where-the-time-goes.md) a tenth of the queries failed while 109 of 384 indexer cores idled, and even a full copy left 1.1 of its 8 cores idle.
+
+**The limit.** A search needs every partition, so the rate is what the weakest partition's copies can do on all the cores that their other threads leave. No routing gives it another partition's idle cores.
+
+## Workers take their own next search
+
+A worker slept after each search, until the loop had seen its result and handed it the next. Now the queues are under a lock, and a worker that ends takes the next one at once. The fifth worker for four cores, which made up for the wait, is gone.
+
+The real pool and loop, alone on 7 quiet cores, with 200 searches always under way. A search computes for 0.75 ms on average, and costs the loop 0.05. Two threads of ordinary priority take 0.45 of a core each, as applying and a tunnel do, and other work takes a fifth of the loop.
+
+| Runs in turn | Searches a second | Cores used | The loop's lateness, p50; p99, ms |
+|---|---|---|---|
+| The loop hands them out, 8 workers | 5,814, 5,672, 5,567 | 5.9 | 0.1; 1.0 to 1.6 |
+| **They take their own, 7 workers** | **7,130, 7,123, 7,279** | 7.0 | 0.1 to 0.9; 6 to 23 |
+| The same, 8 workers | 7,203, 7,118, 7,008 | 7.0 | 1.2 to 3.5; 23 to 28 |
+| The same, 6 workers | 7,546, 7,744 | 7.0 | 6 to 7; 25 |
+| 7 workers at a niceness of 10, 15 or 19 in place of 6 | 6,919 to 7,372 | 7.0 | 0.0 to 0.4; 21 to 26 |
+
+The first row idles as the full size did. **A full copy now searches a quarter more, and its loop is later.** With no core idle, two ordinary threads may share one for a while, whatever the workers' weight.
+Leaving a core without a worker made that worse, probably since the kernel gathers all ordinary threads there. It costs a full copy's gets and prices up to 20 ms, and a copy with room nothing.
+`SCHED_IDLE` would let the kernel treat a worker's core as free. It was not tried, since compilers and neighbouring processes could then starve searches altogether.
+
+## Routing is not the cause
+
+The real client and pool ran in the simulator: 8 partitions of 3 copies with 2 workers each, 12 gateways, round trips of 8 ms, and searches of 1.1 ms on hosts from 0.55 to 1.15 times as fast. Loads are shares of the weakest partition's capacity. A figure is one seed, over 10 s.
+
+| Load, before any change | Failed | Served, of the capacity | That partition's tasks for each answer | Messages across zones |
+|---|---|---|---|---|
+| 80% | None | 80% | 1.02 | 20% |
+| 95% | None | 94% | 1.02 | 35% |
+| 115% | 13% | 100% | 1.00 | 44% |
+| 300% | 67% | 100% | 1.00 | 45% |
+
+**It was a wrong guess that uneven copies are filled unevenly, or that hedges waste much.** So the score, the hedges and the window are unchanged. The model has no drafts.
+
+## A passing queue
+
+Two rules turned a passing queue into failures.
+
+- **A queue held 256 searches for each worker.** That is 4 s of the tests' searches, but 0.2 to 0.3 s of real ones. One search more was refused, which gateways take for an overload at once. It now holds 4,096, so the bounds on waits and on memory come first.
+- **Half a second of backlog was an overload, whatever its cause,** and a slow spell's pace was projected onto all that waited.
+
+A queue now knows the highest rate that it has lately served without a backlog. If the waiting searches came no more than 1.5 times as fast, the copy has paused or slowed, and that mostly passes.
+Such a queue stands only once a search has really waited 1.1 s, or after four times the usual wait times duration. A surge is judged as before. No message has changed.
+
+| In that model, at 70% | Failed, before | After | p99, before; after, ms |
+|---|---|---|---|
+| All copies at half speed for 2 s | 4.9% | **None** | 524; 604 |
+| One partition at a fifth for 1 s | 6.2% | **None** | 703; 750 |
+| One partition pauses for 1 s | 6.7% | **None** | 992; 995 |
+| Hosts that pause and lose a third, at 78% for 16 s | 4.0% | 2.5% | 377; 738 |
+| One partition at half speed for good | 28% | 28% | **468; 1,565** |
+| A surge to 300% | 67% | 66% | 438; 553 |
+| Two of a partition's copies lag for 1.5 s, at 60% | 10% | 11% | 370; 404 |
+
+**The cost** is in the fifth row. A slowness that lasts looks like one that passes, so for about 2 s its searches wait for over a second before any is refused.
+
+**Still failing:** a copy that gets the load of two others sees a surge. A lagging copy could take the searches that an overloaded one refuses, but that trades fresh answers for them, and was not built.
