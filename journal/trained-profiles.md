@@ -1,5 +1,7 @@
 # Compiler profiles from a training run
 
+**0.8.0 has no profiles.** [Nodes warm themselves up instead](warm-start.md).
+
 **Problem.** Every node of a role compiles the same code at the same moment: when load begins, and again at the first switch. On 32 cores the compilers took 8 cores in the first 10 s of `shop-day.json`, and 3 to 5 at a switch. Those were the seconds in which queries failed and the worst shard missed its limit.
 Until the optimising compiler gets to a method, it runs in a form that counts every branch, and that is slow on top.
 

@@ -73,9 +73,6 @@ public final class Site implements AutoCloseable {
         if (dir != null && LocalCluster.exists(dir)) {
             throw Failure.conflict(dir + " holds a cluster already; name another folder, or use it with --url");
         }
-        if (options.reserveMemory()) {
-            Training.once(System.err::println);
-        }
         boolean chosen = port != null || scenario.cluster().containsKey("port");
         PortBlock ports = chosen ? null : PortBlock.forCluster(options.mostPorts());
         // Not the system's temporary folder, which may be in memory, where an fsync costs nothing.

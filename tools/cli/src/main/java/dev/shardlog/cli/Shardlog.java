@@ -81,7 +81,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CertsCommand.class,
             TokenCommand.class,
             RunCommand.class,
-            TrainCommand.class,
             AddCommand.class,
             RemoveCommand.class,
             DrainCommand.class,

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.bench.Training;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.client.api.Health;
@@ -102,9 +101,6 @@ public final class UpCommand extends CliCommand {
             given.putIfAbsent("object_stores", "0");
         }
         ClusterOptions wanted = ClusterOptions.DEFAULT.with(given);
-        if (wanted.reserveMemory() && !LocalCluster.exists(folder.dir)) {
-            Training.once(out::println);
-        }
         LocalCluster cluster = node != null || LocalCluster.exists(folder.dir)
                 ? LocalCluster.open(folder.dir, Lifetime.UNTIL_DOWN)
                 : LocalCluster.create(folder.dir, wanted, outside, Lifetime.UNTIL_DOWN);

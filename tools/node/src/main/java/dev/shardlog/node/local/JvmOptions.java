@@ -7,12 +7,10 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.warmup.WarmUp;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Sizes the JVMs of a cluster that shares one machine. */
 record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) {
@@ -34,9 +32,6 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
     /** With this many, the other roles can afford the JVM's own inlining. See journal/write-tail.md. */
     private static final int ROOMY_CORES_PER_NODE = 2;
 
-    /** With these, a JVM cannot use a cache of profiles, or has no use for it. */
-    private static final String UNLIKE_TRAINING = "-XX:(\\+Use\\w+GC|TieredStop.*|AOT.*|SharedArchive.*)|-Xshare.*";
-
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
@@ -48,17 +43,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         return new JvmOptions(system.getAvailableProcessors(), system.getTotalMemorySize(), System.getenv());
     }
 
+    /** Those from {@code SHARDLOG_NODE_OPTS} and {@code SHARDLOG_ROLE_OPTS} come last, so that they win. */
     List<String> of(Role role, ClusterOptions cluster) {
-        return of(role, cluster, null, null);
-    }
-
-    /**
-     * Those from {@code SHARDLOG_NODE_OPTS} and {@code SHARDLOG_ROLE_OPTS} come last, so that they win.
-     *
-     * @param profile the role's cache among the {@link Profiles}, if it has one
-     * @param recording where the node is to write what it has learned, if anywhere
-     */
-    List<String> of(Role role, ClusterOptions cluster, @Nullable Path profile, @Nullable Path recording) {
         List<String> chosen = new ArrayList<>(words("SHARDLOG_NODE_OPTS"));
         chosen.addAll(words("SHARDLOG_" + role.name() + "_OPTS"));
         List<String> options = new ArrayList<>(COMMON);
@@ -69,13 +55,9 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         // The sizes here fit the heap that is worked out here. With a smaller one, the JVM refuses some of them.
         boolean sized = !small && chosen.stream().noneMatch(option -> option.startsWith("-Xmx"));
         boolean reserves = cluster.reserveMemory() && sized;
-        boolean fitsProfiles = reserves && chosen.stream().noneMatch(option -> option.matches(UNLIKE_TRAINING));
         String classes = System.getProperty("shardlog.cache");
-        if (fitsProfiles && recording != null) {
-            options.addAll(List.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording));
-        } else if (fitsProfiles && profile != null) {
-            options.add("-XX:AOTCache=" + profile);
-        } else if (classes != null) {
+        // A cluster that is meant for load starts as installed nodes do, which have no archive.
+        if (classes != null && !cluster.reserveMemory()) {
             options.addAll(List.of("-XX:SharedArchiveFile=" + classes, "-Xlog:cds*=off"));
         }
         // G1 would touch what it adds to a heap with every thread stopped. What an indexer needs depends on its data.

@@ -44,7 +44,6 @@ public final class LocalCluster {
     private static final Duration GREEN_WAIT = Duration.ofSeconds(20);
     private static final Duration TELL_GAP = Duration.ofSeconds(10);
     private static final Duration TERM_WAIT = Duration.ofSeconds(3);
-    private static final Duration RECORDING_WAIT = Duration.ofMinutes(1);
     private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(15);
     private static final Duration KILL_WAIT = Duration.ofMinutes(1);
 
@@ -320,7 +319,7 @@ public final class LocalCluster {
             manifest().nodes().stream()
                     .filter(node -> processes.find(node).isPresent())
                     .forEach(processes::skipHandOver);
-            return end(manifest().nodes(), Profiles.areRecordedIn(dir) ? RECORDING_WAIT : TERM_WAIT);
+            return end(manifest().nodes(), TERM_WAIT);
         }
     }
 

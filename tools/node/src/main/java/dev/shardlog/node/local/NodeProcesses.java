@@ -52,11 +52,7 @@ final class NodeProcesses {
     long start(ClusterFile.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         Files.deleteIfExists(fullStopFile(node));
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
-        List<String> words = new ArrayList<>(jvm.of(
-                node.role(),
-                cluster,
-                Profiles.ofThisBuild().flatMap(all -> all.cacheOf(node.role())).orElse(null),
-                Profiles.areRecordedIn(dir) ? Profiles.recording(dir, node.name()) : null));
+        List<String> words = new ArrayList<>(jvm.of(node.role(), cluster));
         words.add("-D" + NodeMain.ATTACHED + "=" + attach);
         words.add("-D" + NodeMain.LOG_FILE + "=" + log(node.name()));
         words.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));

@@ -26,25 +26,6 @@ final class JvmOptionsTest {
     }
 
     @Test
-    void aProfileIsUsedOnlyByAJvmLikeTheOneThatRecordedIt() {
-        ClusterOptions reserving = ClusterOptions.DEFAULT.with(Map.of("reserve_memory", true));
-        Path profile = Path.of("writer.aot");
-        JvmOptions large = new JvmOptions(32, 128L << 30, Map.of());
-        JvmOptions small = new JvmOptions(4, 128L << 30, Map.of());
-        JvmOptions onZgc = new JvmOptions(32, 128L << 30, Map.of("SHARDLOG_WRITER_OPTS", "-XX:+UseZGC"));
-
-        // The JVM refuses to start with both a cache and an archive.
-        assertThat(large.of(Role.WRITER, reserving, profile, null))
-                .contains("-XX:AOTCache=writer.aot")
-                .noneMatch(option -> option.contains("SharedArchiveFile"));
-        assertThat(large.of(Role.WRITER, reserving, profile, Path.of("new")))
-                .contains("-XX:AOTConfiguration=new")
-                .doesNotContain("-XX:AOTCache=writer.aot");
-        assertThat(small.of(Role.WRITER, reserving, profile, null)).noneMatch(option -> option.contains("AOT"));
-        assertThat(onZgc.of(Role.WRITER, reserving, profile, null)).noneMatch(option -> option.contains("AOT"));
-    }
-
-    @Test
     void indexersShareTheCores() {
         JvmOptions machine = new JvmOptions(32, 128L << 30, Map.of());
 
