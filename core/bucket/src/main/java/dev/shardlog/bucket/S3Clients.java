@@ -125,7 +125,8 @@ final class S3Clients implements AutoCloseable {
     public void close() {
         clients.forEach(AddressStyle::close); // Each closes the credentials too.
         http.close();
-        io.eventLoopGroup().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        // A connection that closes on one thread tells its pool on the other, which must still take tasks.
+        io.eventLoopGroup().shutdownGracefully(1, 2, TimeUnit.SECONDS);
     }
 
     /** SigV4 that leaves a PUT's body out of the signature. Its CRC32C is in a signed header, at far less cost. */

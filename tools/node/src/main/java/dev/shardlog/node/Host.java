@@ -60,7 +60,7 @@ public final class Host {
     private @Nullable S3Bucket bucket;
     private @Nullable DiskWitness witness;
     private List<Shard> shardsSeen = List.of();
-    private boolean isOnObjects;
+    private volatile boolean isOnObjects;
 
     Host(Node node, EventLoop eventLoop, Decorator decorator, @Nullable MetadataClient sibling) {
         this.sibling = sibling;
@@ -134,6 +134,11 @@ public final class Host {
             isOnObjects = Economy.isOnObjects(state);
         }
         node.credentials().zone().compress(Economy.compresses(state, isOnObjects), !Economy.neverCompresses(state));
+    }
+
+    /** As far as this node has heard. Any thread may call. */
+    public boolean isOnObjects() {
+        return isOnObjects;
     }
 
     /** Joins the cluster. Only the main loop does. */

@@ -64,8 +64,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         options.add("-Xmx" + (reserves && role != Role.INDEXER ? usualMib : mostMib) + "m");
         if (reserves) {
             options.addAll(List.of("-Xms" + usualMib + "m", "-XX:+AlwaysPreTouch", "-D" + WarmUp.GOES_ON + "=true"));
-            // The heap then grows when it is full, and not merely to collect less often.
-            options.add("-XX:GCTimeRatio=1");
+            // The heap then grows when it is full, and not merely to collect less often or to keep a part of it free.
+            options.addAll(List.of("-XX:GCTimeRatio=1", "-XX:MinHeapFreeRatio=0"));
         }
         if (reserves && System.getProperty("os.name").equals("Linux")) {
             options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));

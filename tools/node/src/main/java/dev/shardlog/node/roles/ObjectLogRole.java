@@ -9,6 +9,7 @@ import dev.shardlog.archive.mirror.MirrorKeeper;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
@@ -18,6 +19,7 @@ import dev.shardlog.node.BucketFollower;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.warmup.SwitchDrill;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.spare.SparePacker;
@@ -87,5 +89,6 @@ final class ObjectLogRole {
             BucketFollower.start(node, host, checked, node::startOver);
             return service;
         });
+        SwitchDrill.start(Role.OBJECT_LOG, host::isOnObjects);
     }
 }

@@ -3,6 +3,7 @@ package dev.shardlog.node.roles;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
+import dev.shardlog.node.warmup.SwitchDrill;
 import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.runtime.HeapPlan;
 import dev.shardlog.runtime.HeapPool;
@@ -31,5 +32,6 @@ final class WriterRole {
                 .countedIn(heap));
         // The code of real writes would wait for the compiler behind that of the made-up searches.
         warmUp.finish(writer::hasBeenWrittenTo);
+        SwitchDrill.start(Role.WRITER, host::isOnObjects);
     }
 }

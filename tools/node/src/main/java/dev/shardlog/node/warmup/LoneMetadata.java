@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -38,6 +40,7 @@ final class LoneMetadata {
             return completedFuture(since(log.size()));
         });
         network.serve(MetadataProtocol.ListConditions.class, list -> completedFuture(conditions));
+        network.serve(StoredTails.Vouch.class, vouch -> Done.now());
     }
 
     void commit(Command command) {

@@ -86,11 +86,15 @@ public final class WarmUp implements AutoCloseable {
     /** Goes on in the background until the code is hot, or real requests have come to do that. Then it closes this. */
     public void finish(BooleanSupplier hasRequests) {
         Thread.ofPlatform().name("warm-up-end").daemon().start(() -> {
-            if (Boolean.getBoolean(GOES_ON) && HeapPlan.OF_THIS_PROCESS.heapBytes() >= LEAST_HEAP_FOR_SEQUEL) {
+            if (goesOn()) {
                 repeat(LONGEST_SEQUEL, hasRequests);
             }
             close();
         });
+    }
+
+    static boolean goesOn() {
+        return Boolean.getBoolean(GOES_ON) && HeapPlan.OF_THIS_PROCESS.heapBytes() >= LEAST_HEAP_FOR_SEQUEL;
     }
 
     private void repeat(Duration longest, BooleanSupplier enough) {

@@ -1,0 +1,3 @@
+# A warm start without profiles
+
+Nodes play switches on a private cluster before their first real one.
