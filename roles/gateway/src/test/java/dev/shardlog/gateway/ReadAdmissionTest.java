@@ -31,6 +31,8 @@ class ReadAdmissionTest {
     /** Added to the next read. */
     private long hiccupNs;
 
+    private long readNs = READ_NS;
+
     private void send(String token, int perS) {
         send(token, perS, Long.MAX_VALUE);
     }
@@ -66,7 +68,7 @@ class ReadAdmissionTest {
         } catch (Failure refused) {
             served = false;
         }
-        long busyNs = (served ? READ_NS : REFUSAL_NS) + hiccupNs;
+        long busyNs = (served ? readNs : REFUSAL_NS) + hiccupNs;
         hiccupNs = 0;
         node.cpu().occupy(busyNs);
         results.add(new Result(read.token(), served, (world.nowNs() + busyNs - read.sentNs()) / 1e6));
@@ -118,6 +120,33 @@ class ReadAdmissionTest {
         }
 
         assertThat(results.stream().filter(result -> !result.served()).count()).isZero();
+    }
+
+    @Test
+    void twoSecondsOfColdCodeSendClientsElsewhereAndRefuseNothing() {
+        readNs = 3 * READ_NS;
+        send("shop", 800);
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(admission.isBusy()).isTrue();
+        readNs = READ_NS;
+        world.runFor(Duration.ofSeconds(3));
+
+        assertThat(results.stream().filter(result -> !result.served()).count()).isZero();
+        assertThat(admission.isBusy()).isFalse();
+    }
+
+    @Test
+    void aMildOverloadThatLastsIsRefused() {
+        send("shop", 2200);
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(6));
+        results.clear();
+        world.runFor(Duration.ofSeconds(4));
+
+        assertThat(results).anyMatch(result -> !result.served());
+        assertThat(results.stream().mapToDouble(Result::tookMs).max().orElseThrow())
+                .isLessThan(250);
     }
 
     @Test

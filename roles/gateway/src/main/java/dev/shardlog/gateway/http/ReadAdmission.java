@@ -9,6 +9,8 @@ import java.util.Map;
 /**
  * Refuses gets and searches while they are more than the gateway's own loop can take. Its queue is in the sockets, and shows
  * only as late timers. A token that takes much less of the loop than the others is spared.
+ *
+ * <p>Cold code, or compilers that take the cores, hold a loop up for a few seconds. So at first it only tells clients to go elsewhere.
  */
 public final class ReadAdmission {
     private static final Duration TICK = Duration.ofMillis(25);
@@ -16,10 +18,18 @@ public final class ReadAdmission {
     /** A refusal may wait for two turns, and for the replies to what they admitted. So an overload's turns are shorter. */
     private static final Duration TICK_IN_OVERLOAD = Duration.ofMillis(10);
 
-    /** So many late ticks in a row are an overload. Fewer may be a pause, and the burst after it. */
+    /** So many late ticks in a row show a queue. Fewer may be a pause, and the burst after it. */
     private static final int LATE_TICKS = 4;
 
-    /** So many prolong one. A single late tick is the collector, or a wait for a core. */
+    /** A queue is an overload once ticks have been late for this long in all, or one is later than {@link #LONGEST_TURN}. */
+    private static final long PATIENCE_NS = Duration.ofSeconds(4).toNanos();
+
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(1);
+
+    /** It takes so many times as long without a late tick to earn that patience back. */
+    private static final int CALM_TIMES = 4;
+
+    /** So many late ticks prolong an overload. A single late tick is the collector, or a wait for a core. */
     private static final int LATE_TICKS_IN_OVERLOAD = 2;
 
     private static final Duration OVERLOAD_LASTS = Duration.ofSeconds(1);
@@ -49,6 +59,7 @@ public final class ReadAdmission {
     private Duration period = TICK;
     private long tickedNs;
     private int lateTicks;
+    private long patienceNs = PATIENCE_NS;
     private long overloadEndsNs;
     private long evenCost;
 
@@ -83,7 +94,7 @@ public final class ReadAdmission {
     }
 
     public boolean isBusy() {
-        return usualShare > BUSY_SHARE;
+        return usualShare > BUSY_SHARE || lateTicks >= LATE_TICKS;
     }
 
     private void tick() {
@@ -92,9 +103,14 @@ public final class ReadAdmission {
         usualShare += (Math.min(1, (double) (workedNs - beforeNs) / (loop.nowNs() - tickedNs)) - usualShare) / 4;
         long all = costs.values().stream().mapToLong(Long::longValue).sum();
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
-        tickedNs = loop.nowNs();
-        if (lateTicks >= (isOverloaded() ? LATE_TICKS_IN_OVERLOAD : LATE_TICKS)) {
+        long turnNs = loop.nowNs() - tickedNs;
+        tickedNs += turnNs;
+        patienceNs = Math.clamp(patienceNs + (lateTicks > 0 ? -turnNs : turnNs / CALM_TIMES), 0, PATIENCE_NS);
+        if (isOverloaded()
+                ? lateTicks >= LATE_TICKS_IN_OVERLOAD
+                : lateTicks >= LATE_TICKS && (patienceNs == 0 || turnNs > LONGEST_TURN.toNanos())) {
             overloadEndsNs = tickedNs + OVERLOAD_LASTS.toNanos();
+            patienceNs = 0;
         }
         evenCost = all / Math.max(1, costs.size());
         costs.replaceAll((token, cost) -> cost / 2);
