@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 /**
  * Chooses merges. Segments of like size are merged eight or more at a time, so a document is written again about three times
  * on its way to a segment of millions. Dead documents are left until they are a third of all. A merge writes at most a
- * quarter of what is live, since its inputs stay on the disk until it is installed.
+ * quarter of what is live, since its inputs stay on the disk until it is installed. So the largest segments can only be merged a
+ * few at a time, which is dear for what it gains. While documents die, that is left to reclaiming. See journal/merge-bytes.md.
  */
 final class MergeRules {
     /** The share of their memory from which changed rows are indexed again. */
@@ -25,6 +26,9 @@ final class MergeRules {
     private static final int LEAST_SEGMENTS = 8;
     private static final int MOST_SEGMENTS = 30;
 
+    /** So many large segments are merged, a few at a time, even while documents die. */
+    private static final int MANY_SEGMENTS = 2 * LEAST_SEGMENTS;
+
     private static final int SMALLER = 3;
 
     /** It leaves a worker for the smallest merges. */
@@ -37,6 +41,9 @@ final class MergeRules {
     private static final int SPREAD = 5;
 
     private static final double MOST_DEAD = 0.33;
+
+    /** With less dead, no reclaiming is in sight. */
+    private static final double FEW_DEAD = 0.05;
 
     /** The size of the segments, in times their live documents, from which freeing the disk cannot wait. Merges that keep up stay below it. */
     private static final double BLOATED_FROM = 1.7;
@@ -81,7 +88,8 @@ final class MergeRules {
                 mergeable(all)
                         .sorted(Comparator.comparingLong(TableSegment::liveBytes))
                         .toList(),
-                room);
+                room,
+                bytesOf(all) >= (1 - FEW_DEAD) * installedBytesOf(all) ? LEAST_SEGMENTS : MANY_SEGMENTS);
         long bytes = bytesOf(chosen);
         return bytes <= mostBytes && mayRunBeside(running, chosen.size(), bytes, room) ? chosen : List.of();
     }
@@ -169,10 +177,13 @@ final class MergeRules {
                 .orElse(List.of());
     }
 
-    private List<TableSegment> ofLikeSize(List<TableSegment> bySize, long mostBytes) {
+    /** @param leastIfLarge how many have to be alike if a whole set of them would write more than {@code mostBytes} */
+    private List<TableSegment> ofLikeSize(List<TableSegment> bySize, long mostBytes, int leastIfLarge) {
         for (int first = 0; first + LEAST_SEGMENTS <= bySize.size(); first++) {
             long limit = Math.max(TINY_BYTES, SPREAD * bySize.get(first).liveBytes());
-            if (bySize.get(first + LEAST_SEGMENTS - 1).liveBytes() <= limit) {
+            boolean large = bytesOf(bySize.subList(first, first + LEAST_SEGMENTS)) > mostBytes;
+            int last = first + (large ? leastIfLarge : LEAST_SEGMENTS) - 1;
+            if (last < bySize.size() && bySize.get(last).liveBytes() <= limit) {
                 List<TableSegment> chosen = asManyAsFit(
                         bySize.stream()
                                 .skip(first)

@@ -12,6 +12,7 @@ import dev.shardlog.index.files.PageCache;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDirectory;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class MergeRulesTest {
     private static final int SEGMENTS = 8;
+    private static final int LARGE_DOCUMENTS = 10;
 
     @Test
     void narrowSegmentsAreMergedManyAtATime() throws IOException {
@@ -59,6 +61,40 @@ class MergeRulesTest {
                 .isFalse();
     }
 
+    @Test
+    void largeSegmentsAreMergedAFewAtATimeWhileNothingDies() throws IOException {
+        assertThat(large(SEGMENTS, 0).jobs().nextMerge().build().get().documents())
+                .isEqualTo(2 * LARGE_DOCUMENTS);
+    }
+
+    @Test
+    void whileDocumentsDieLargeSegmentsWaitUntilTheyAreMany() throws IOException {
+        assertThat(large(2 * SEGMENTS - 1, 1).jobs().nextMerge()).isNull();
+        assertThat(large(2 * SEGMENTS, 1).jobs().nextMerge()).isNotNull();
+    }
+
+    /** Each segment has about 0.8 MB, so that a merge has room for no more than a quarter of them. */
+    private static IndexStore large(int segments, int deadInEach) throws IOException {
+        Mapping mapping = new Mapping("shop", 1, Map.of("title", Field.of(FieldType.TEXT)));
+        IndexStore store = opened(mapping, 100_000);
+        Random random = new Random(1);
+        long position = 0;
+        for (int segment = 0; segment < segments; segment++) {
+            for (int doc = 0; doc < LARGE_DOCUMENTS; doc++) {
+                String id = segment + "-" + doc;
+                String title = random.longs(3_000).mapToObj(Long::toHexString).collect(Collectors.joining(" "));
+                byte[] source = ("{\"title\":\"" + title + "\"}").getBytes(UTF_8);
+                store.documents().put(0, mapping, id, new Document(id, 1, position++, source));
+            }
+            refresh(store, position);
+            for (int doc = 0; doc < deadInEach; doc++, position++) {
+                store.documents().put(0, mapping, segment + "-" + doc, null);
+            }
+        }
+        store.publish(new long[] {position});
+        return store;
+    }
+
     /** Each segment is one document with so many fields. */
     private static IndexStore filled(int fields, long mostFieldsInMerge) throws IOException {
         Map<String, Field> numbers = IntStream.range(0, fields)
@@ -69,18 +105,26 @@ class MergeRulesTest {
                 .map(name -> "\"" + name + "\":1")
                 .collect(Collectors.joining(",", "{", "}"))
                 .getBytes(UTF_8);
-        IndexStore store = IndexStore.open(
-                new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20)),
-                new StoreOptions("test", List.of(0), scope -> mapping, 1, 1 << 20, 1 << 20, mostFieldsInMerge, 100));
+        IndexStore store = opened(mapping, mostFieldsInMerge);
         for (int position = 0; position < SEGMENTS; position++) {
-            long[] applied = {position + 1};
             String id = "id-" + position;
             store.documents().put(0, mapping, id, new Document(id, 1, position, source));
-            store.publish(applied);
-            store.install(store.jobs().freeze(0).build().get());
-            store.installSome();
-            store.publish(applied);
+            refresh(store, position + 1);
         }
         return store;
+    }
+
+    private static IndexStore opened(Mapping mapping, long mostFieldsInMerge) throws IOException {
+        return IndexStore.open(
+                new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20)),
+                new StoreOptions("test", List.of(0), scope -> mapping, 1, 1 << 20, 1 << 20, mostFieldsInMerge, 1000));
+    }
+
+    private static void refresh(IndexStore store, long position) throws IOException {
+        long[] applied = {position};
+        store.publish(applied);
+        store.install(store.jobs().freeze(0).build().get());
+        store.installSome();
+        store.publish(applied);
     }
 }
