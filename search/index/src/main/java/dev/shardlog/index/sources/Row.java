@@ -19,8 +19,11 @@ import org.apache.lucene.store.DataOutput;
  * </pre>
  */
 public record Row(byte[] bytes) {
+    /** Its version and its position. */
+    static final int NUMBERS_BYTES = 16;
+
     private static final int SEQ_NO = 8;
-    private static final int HASH = 16;
+    private static final int HASH = NUMBERS_BYTES;
     private static final int TEXT_BYTES = HASH + Cut.HASH_BYTES;
     private static final int SHARD_AND_KEY = TEXT_BYTES + 4;
     private static final int KEY = SHARD_AND_KEY + 4;

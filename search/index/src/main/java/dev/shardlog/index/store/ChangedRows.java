@@ -121,8 +121,9 @@ final class ChangedRows {
         count -= block.count();
         bytes -= block.bytes();
         if (!block.append(placeOf(doc), given, stamp)) {
-            replacedBytes.setOpaque(replacedBytes.getPlain() + block.outdatedBy(placeOf(doc)));
-            block = block.with(placeOf(doc), given);
+            RowBlock next = block.with(placeOf(doc), given, stamp);
+            replacedBytes.setOpaque(replacedBytes.getPlain() + block.outdatedBy(next, placeOf(doc)));
+            block = next;
             RowBlock[] group = groups[doc >>> GROUP_SHIFT].clone();
             group[(doc >>> RowBlock.BITS) % BLOCKS] = block;
             groups = shared ? groups.clone() : groups;

@@ -29,7 +29,7 @@ final class KeyHints {
     private static final int MOST_SLOTS = 1 << 25;
 
     /** So many reads lead from a hint to its row, each to the next. */
-    private static final int DEPTH = 3;
+    private static final int DEPTH = 4;
 
     private final long mostSlots;
 

@@ -1,7 +1,9 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.RowDelta;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Invariants;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -9,33 +11,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changed rows of some neighbouring documents, with their earlier states. One thread appends while others read. When it is
- * full, that thread goes on with a {@linkplain #with copy} of the present rows, and earlier readers keep this one.
+ * full, that thread goes on with {@linkplain #with another}, and earlier readers keep this one.
+ *
+ * <p>Each new byte here lives long, so the collector copies it twice with all threads stopped. Therefore a row that changes again
+ * is mostly a {@link RowDelta}, and a block grows by <b>pieces</b> that it shares with the one before. Only when nearly half of it
+ * is outdated are its rows copied. See journal/merge-bytes.md.
  *
  * <pre>
- * record    | stamp: 8 | where the document's record before it starts, or 0: 4 | the row's length, or 0: 4 | row |
+ * address   | the piece's number: 12 bits | where in it the record starts: 20 |
+ * record    | stamp: 8 | the address of the document's record before it, or 0: 4 | the row's length, or 0: 2 | the body's: 2 | body |
+ * body      the row, or if it is shorter: | the address of a record with a whole row: 4 | delta |
  * </pre>
  */
 final class RowBlock {
     static final int BITS = 7;
     static final int DOCUMENTS = 1 << BITS;
-    static final RowBlock EMPTY = new RowBlock(0, new byte[0][]);
+    static final RowBlock EMPTY = new RowBlock(new int[DOCUMENTS], new byte[0][], 0, new byte[0][]);
 
     /** From this size on, a row is an array of its own. Otherwise copying a block could take long. */
     private static final int LARGE_BYTES = 2048;
 
-    /** The lines of the processor's cache that most records lie in. */
+    /** A small block gets more than a quarter of its rows' size as room, up to this. */
+    private static final int SMALL_ROOM_BYTES = 2048;
+
+    /** The lines of the processor's cache that most records with a whole row lie in. */
     private static final int USUAL_LINES = 5;
 
     private static final int LINE_BYTES = 64;
+    private static final int START_BITS = 20;
     private static final int EARLIER = 8;
-    private static final int LENGTH = 12;
+    private static final int LENGTHS = 12;
     private static final int HEADER_BYTES = 16;
+    private static final int DELTA = HEADER_BYTES + Integer.BYTES;
     private static final int OWN_BYTES = 128 + Integer.BYTES * DOCUMENTS;
 
     private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(int[].class);
 
-    /** By place, where its newest record starts, or 0. */
-    private final int[] newest = new int[DOCUMENTS];
+    /** By place, the address of its newest record, or 0. */
+    private final int[] newest;
+
+    /** Only the last, which is {@link #records}, changes. */
+    private final byte[][] pieces;
 
     private final byte[] records;
 
@@ -43,13 +59,25 @@ final class RowBlock {
     private final byte[] @Nullable [] large;
 
     private final long otherBytes;
+    private final int piecesBytes;
     private int end = 1;
+
+    /** What its present rows would take as whole ones, with their headers. */
     private int liveBytes;
+
     private int count;
 
-    private RowBlock(int roomBytes, byte[] @Nullable [] large) {
+    private RowBlock(int[] newest, byte[][] full, int roomBytes, byte[] @Nullable [] large) {
+        this.newest = newest;
         this.records = new byte[end + roomBytes];
+        this.pieces = Arrays.copyOf(full, full.length + 1);
+        this.pieces[full.length] = records;
         this.large = large;
+        int inPieces = 0;
+        for (byte[] piece : pieces) {
+            inPieces += piece.length;
+        }
+        this.piecesBytes = inPieces;
         long all = OWN_BYTES + (long) Long.BYTES * large.length;
         for (byte[] row : large) {
             all += row == null ? 0 : HEADER_BYTES + row.length;
@@ -58,17 +86,20 @@ final class RowBlock {
         this.otherBytes = all;
     }
 
-    /** The heap that its rows take, with their share of the room. Removing rows leaves up to a third more for a while. */
+    /** The heap that it takes. Its pieces have at most twice the size of its rows. */
     long bytes() {
-        return count == 0 ? 0 : otherBytes + liveBytes + liveBytes / 2;
+        return count == 0 ? 0 : otherBytes + piecesBytes;
     }
 
-    /** What only earlier readers keep once a change of this place has replaced it. */
-    long outdatedBy(int place) {
+    /** What only earlier readers keep once a change of this place has replaced it by the next. */
+    long outdatedBy(RowBlock next, int place) {
+        if (next.pieces.length > 1) {
+            return OWN_BYTES;
+        }
         byte[] apart = largeAt(place);
         return count == 0
                 ? 0
-                : OWN_BYTES + records.length + (long) Long.BYTES * large.length + (apart == null ? 0 : apart.length);
+                : OWN_BYTES + piecesBytes + (long) Long.BYTES * large.length + (apart == null ? 0 : apart.length);
     }
 
     int count() {
@@ -83,22 +114,71 @@ final class RowBlock {
             return new Row(apart);
         }
         int at = (int) ELEMENTS.getAcquire(newest, place);
-        while (at != 0 && Bytes.getLong(records, at) > stamp) {
-            at = Bytes.getInt(records, at + EARLIER);
+        while (at != 0 && Bytes.getLong(pieceOf(at), startOf(at)) > stamp) {
+            at = intOf(at, EARLIER);
         }
-        int size = sizeAt(at);
-        return size == 0 ? null : new Row(Arrays.copyOfRange(records, at + HEADER_BYTES, at + size));
+        int length = rowLengthAt(at);
+        if (length == 0) {
+            return null;
+        }
+        byte[] row = new byte[length];
+        read(at, row, 0);
+        return new Row(row);
+    }
+
+    private void read(int at, byte[] into, int from) {
+        int base = baseOf(at);
+        int body = startOf(at) + HEADER_BYTES;
+        if (base == at) {
+            System.arraycopy(pieceOf(at), body, into, from, rowLengthAt(at));
+        } else {
+            RowDelta.read(
+                    pieceOf(at),
+                    startOf(at) + DELTA,
+                    body + (char) intOf(at, LENGTHS),
+                    pieceOf(base),
+                    startOf(base) + HEADER_BYTES,
+                    into,
+                    from,
+                    from + rowLengthAt(at));
+        }
+    }
+
+    private byte[] pieceOf(int address) {
+        return pieces[address >>> START_BITS];
+    }
+
+    private static int startOf(int address) {
+        return address & ((1 << START_BITS) - 1);
+    }
+
+    private int intOf(int address, int offset) {
+        return Bytes.getInt(pieceOf(address), startOf(address) + offset);
+    }
+
+    /** The record that has the whole row which this one rests on. It may be the same. */
+    private int baseOf(int address) {
+        int lengths = intOf(address, LENGTHS);
+        return lengths >>> Character.SIZE == (char) lengths ? address : intOf(address, HEADER_BYTES);
     }
 
     /** See {@link KeyHints#prefetch}. */
     int touch(int place, int depth) {
         if (depth < 2) {
-            return depth == 0 ? end : newest[place] + records.length;
+            return depth == 0 ? end : newest[place] + pieces.length + records.length;
         }
-        int last = records.length - 1;
-        int sum = records[Math.min(end, last)];
-        for (int line = 0; line < USUAL_LINES && seemsToHave(place); line++) {
-            sum += records[Math.min(newest[place] + line * LINE_BYTES, last)];
+        int at = newest[place];
+        if (depth == 2) {
+            return records[Math.min(end, records.length - 1)] + touchLines(at, 2);
+        }
+        return at == 0 ? 0 : touchLines(baseOf(at), USUAL_LINES);
+    }
+
+    private int touchLines(int address, int lines) {
+        int sum = 0;
+        for (int line = 0; line < lines && address != 0; line++) {
+            byte[] piece = pieceOf(address);
+            sum += piece[Math.min(startOf(address) + line * LINE_BYTES, piece.length - 1)];
         }
         return sum;
     }
@@ -109,17 +189,25 @@ final class RowBlock {
     }
 
     boolean has(int place) {
-        return largeAt(place) != null || sizeAt(newest[place]) > 0;
+        return largeAt(place) != null || rowLengthAt(newest[place]) > 0;
     }
 
     private byte @Nullable [] largeAt(int place) {
         return large.length == 0 ? null : large[place];
     }
 
-    /** That of a record with its header; 0 if it has no row. */
-    private int sizeAt(int at) {
-        int length = at == 0 ? 0 : Bytes.getInt(records, at + LENGTH);
-        return length == 0 ? 0 : HEADER_BYTES + length;
+    /** 0 if there is no row. */
+    private int rowLengthAt(int address) {
+        return address == 0 ? 0 : intOf(address, LENGTHS) >>> Character.SIZE;
+    }
+
+    /** What a row counts for among the {@link #liveBytes}. */
+    private static int sizeOf(int rowLength) {
+        return rowLength == 0 || rowLength >= LARGE_BYTES ? 0 : HEADER_BYTES + rowLength;
+    }
+
+    private int liveBytesWith(int place, byte[] row) {
+        return liveBytes + sizeOf(row.length) - sizeOf(rowLengthAt(newest[place]));
     }
 
     /**
@@ -128,37 +216,83 @@ final class RowBlock {
      * @param stamp no lower than any before
      */
     boolean append(int place, byte[] row, long stamp) {
-        int earlier = newest[place];
-        int size = row.length == 0 ? 0 : HEADER_BYTES + row.length;
-        int live = liveBytes + size - sizeAt(earlier);
-        if (row.length >= LARGE_BYTES
-                || largeAt(place) != null
-                || end + HEADER_BYTES + row.length > records.length
-                || 2 * live < records.length) {
+        int live = liveBytesWith(place, row);
+        if (row.length >= LARGE_BYTES || largeAt(place) != null || 2 * live < piecesBytes) {
             return false;
         }
-        count += Integer.signum(size) - Integer.signum(sizeAt(earlier));
+        int earlier = newest[place];
+        int earlierLength = rowLengthAt(earlier);
+        int body = earlierLength == 0 ? -1 : writeDelta(row, baseOf(earlier));
+        if (body < 0) {
+            if (end + HEADER_BYTES + row.length > records.length) {
+                return false;
+            }
+            body = row.length;
+            System.arraycopy(row, 0, records, end + HEADER_BYTES, body);
+        }
+        count += Integer.signum(row.length) - Integer.signum(earlierLength);
         liveBytes = live;
         Bytes.putLong(records, end, stamp);
         Bytes.putInt(records, end + EARLIER, earlier);
-        ELEMENTS.setRelease(newest, place, put(row, 0, row.length));
+        ELEMENTS.setRelease(newest, place, finish(row.length, body));
         return true;
     }
 
-    /** A block for later readers only, with the present rows, this change, and room for half as much again. */
-    RowBlock with(int changed, byte[] row) {
-        boolean inline = row.length > 0 && row.length < LARGE_BYTES;
-        int live = liveBytes - sizeAt(newest[changed]) + (inline ? HEADER_BYTES + row.length : 0);
-        RowBlock next = new RowBlock(live + live / 2, largeWith(changed, row.length >= LARGE_BYTES ? row : null));
+    /** Returns the length of the next record's body, or -1 if it has no room, or would save less than half. */
+    private int writeDelta(byte[] row, int base) {
+        int from = startOf(base) + HEADER_BYTES;
+        int limit = Math.min(records.length, end + HEADER_BYTES + row.length / 2);
+        int to = RowDelta.write(row, pieceOf(base), from, from + rowLengthAt(base), records, end + DELTA, limit);
+        if (to < 0) {
+            return -1;
+        }
+        Bytes.putInt(records, end + HEADER_BYTES, base);
+        return to - end - HEADER_BYTES;
+    }
+
+    /** Finishes the next record, and returns its address. */
+    private int finish(int rowLength, int bodyLength) {
+        int address = ((pieces.length - 1) << START_BITS) | end;
+        Bytes.putInt(records, end + LENGTHS, (rowLength << Character.SIZE) | bodyLength);
+        end += HEADER_BYTES + bodyLength;
+        return address;
+    }
+
+    /** A block for later readers only, with the present rows, this change, and room for more. */
+    RowBlock with(int changed, byte[] row, long stamp) {
+        int live = liveBytesWith(changed, row);
+        int room = Math.min(live / 2, Math.max(live / 4, SMALL_ROOM_BYTES));
+        if (row.length >= LARGE_BYTES
+                || largeAt(changed) != null
+                || room < HEADER_BYTES + row.length
+                || piecesBytes + room > 2 * live - live / 8) {
+            return copyWith(changed, row, live, room);
+        }
+        RowBlock next = new RowBlock(newest.clone(), pieces, room, large);
+        next.count = count;
+        next.liveBytes = liveBytes;
+        Invariants.require(next.append(changed, row, stamp), "a new piece has room for a row");
+        return next;
+    }
+
+    private RowBlock copyWith(int changed, byte[] row, int live, int room) {
+        RowBlock next = new RowBlock(
+                new int[DOCUMENTS],
+                new byte[0][],
+                live + room,
+                largeWith(changed, row.length >= LARGE_BYTES ? row : null));
         for (int place = 0; place < DOCUMENTS; place++) {
-            int at = newest[place];
-            if (place != changed && sizeAt(at) > 0) {
-                next.newest[place] = next.put(records, at + HEADER_BYTES, sizeAt(at) - HEADER_BYTES);
-                next.count++;
-            } else if (place == changed && inline) {
-                next.newest[place] = next.put(row, 0, row.length);
-                next.count++;
+            int length = place == changed ? row.length : rowLengthAt(newest[place]);
+            if (sizeOf(length) == 0) {
+                continue;
             }
+            if (place == changed) {
+                System.arraycopy(row, 0, next.records, next.end + HEADER_BYTES, length);
+            } else {
+                read(newest[place], next.records, next.end + HEADER_BYTES);
+            }
+            next.newest[place] = next.finish(length, length);
+            next.count++;
         }
         next.liveBytes = live;
         return next.count == 0 ? EMPTY : next;
@@ -171,14 +305,5 @@ final class RowBlock {
         byte[] @Nullable [] copy = Arrays.copyOf(large, DOCUMENTS);
         copy[place] = row;
         return copy;
-    }
-
-    /** Finishes the next record, and returns where it starts. */
-    private int put(byte[] from, int start, int length) {
-        int at = end;
-        Bytes.putInt(records, at + LENGTH, length);
-        System.arraycopy(from, start, records, at + HEADER_BYTES, length);
-        end += HEADER_BYTES + length;
-        return at;
     }
 }

@@ -145,7 +145,7 @@ final class TableSegment {
         if (depth == 0) {
             sum += live.getBits()[doc / Long.SIZE] + (unsaved == null ? 0 : unsaved.getBits()[doc / Long.SIZE]);
         }
-        return depth == 0 || changed.seemsToHave(doc) ? sum : sum + kept.touch(doc, depth > 1);
+        return depth == 0 || depth > 2 || changed.seemsToHave(doc) ? sum : sum + kept.touch(doc, depth > 1);
     }
 
     void noteUnsaved(int doc) {
