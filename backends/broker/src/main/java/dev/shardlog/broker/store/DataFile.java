@@ -60,6 +60,9 @@ final class DataFile {
 
     long shrunkNs;
 
+    /** When a reader last wanted it. */
+    long readNs;
+
     /** How many workers are using it. It is neither deleted nor recycled under them. */
     int pins;
 
@@ -68,6 +71,7 @@ final class DataFile {
         this.idInHeader = id;
         this.bornNs = bornNs;
         this.shrunkNs = bornNs;
+        this.readNs = bornNs;
     }
 
     static String nameOf(long id) {
@@ -89,6 +93,10 @@ final class DataFile {
 
     boolean hasHeldDeadBlocks(Loop loop, Duration time) {
         return deadBytes > 0 && loop.hasElapsed(deadSinceNs, time);
+    }
+
+    boolean wasReadWhenOld(Duration age) {
+        return readNs - bornNs >= age.toNanos();
     }
 
     boolean isSound() {

@@ -161,7 +161,10 @@ final class Reads {
         List<Gather.Want> wants =
                 jobs.stream().flatMap(job -> job.wants().stream()).toList();
         List<DataFile> pinned = wants.stream().map(this::fileOf).toList();
-        pinned.forEach(file -> file.pins++);
+        for (DataFile file : pinned) {
+            file.pins++;
+            file.readNs = loop.nowNs();
+        }
         boolean oversized = reads.getFirst().isOversized();
         readingOversized |= oversized;
         CompletableFuture<?> prepared = reads.getFirst().isSmall()

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * soon after it was written is never copied.
  *
  * <p>Journal files that have aged are merged, several into one. That copies no more, and divides the files, the extents
- * in memory and the reads at start-up that a long history costs.
+ * in memory and the reads at start-up that a long history costs. A busy broker puts that off for the files that nobody
+ * reads, as far as its memory allows: appends would wait behind the copy, and the files may die or the load fall first.
  */
 final class Regrouper {
     private static final int STEP_BYTES = 16 << 20;
@@ -38,6 +39,15 @@ final class Regrouper {
     private static final int TOLERATED_WASTE = 32;
 
     private static final int MAX_MERGED_FILES = 8;
+
+    /** A broker is busy if it has so many journal files that are too young to be merged. Padding is then a small part of them. */
+    private static final int BUSY_FILES = 16;
+
+    /** A busy broker merges only what exceeds this. It is about 30 MB of heap. */
+    private static final int MAX_UNMERGED_EXTENTS = 1 << 18;
+
+    /** Each file costs a read at start-up, so it counts as at least so many extents. */
+    private static final int LEAST_EXTENTS = 64;
 
     /** Positions in a file fit 31 bits, with room for the run lists. */
     private static final long MAX_MERGED_BYTES = 1100L << 20;
@@ -73,18 +83,25 @@ final class Regrouper {
         long deadBytes = catalog.sum(file -> file.extents.isEmpty() ? 0 : file.deadBytes);
         boolean reclaims =
                 deadBytes >= Math.min(space.usableBytes(), catalog.sum(file -> file.framesEnd) / TOLERATED_WASTE);
+        boolean putsOff = putsMergesOff();
         catalog.files().values().stream()
-                .filter(file -> isDue(file, reclaims, overdue))
+                .filter(file -> isDue(file, reclaims, putsOff, overdue))
                 .min(Comparator.comparing(DataFile::isSound)
                         .thenComparingLong(file -> -file.deadBytes)
                         .thenComparingLong(file -> file.bornNs))
                 .ifPresent(file -> rewrite(isAged(file) && file.isSound() ? withNext(file) : List.of(file), overdue));
     }
 
-    private boolean isDue(DataFile file, boolean reclaims, Duration overdue) {
+    private boolean putsMergesOff() {
+        return catalog.sum(file -> file.grouped || isOld(file) ? 0 : 1) >= BUSY_FILES
+                && catalog.sum(file -> file.grouped ? 0 : Math.max(LEAST_EXTENTS, file.extents.size()))
+                        <= MAX_UNMERGED_EXTENTS;
+    }
+
+    private boolean isDue(DataFile file, boolean reclaims, boolean putsOff, Duration overdue) {
         return canBeRewritten(file)
                 && (!file.isSound()
-                        || isAged(file)
+                        || (isAged(file) && (!putsOff || file.wasReadWhenOld(tuning.regroupAfter())))
                         || file.hasHeldDeadBlocks(loop, overdue)
                         || (reclaims && loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful()));
     }
@@ -94,7 +111,11 @@ final class Regrouper {
     }
 
     private boolean isAged(DataFile file) {
-        return !file.grouped && !space.isFull() && loop.hasElapsed(file.bornNs, tuning.regroupAfter());
+        return !file.grouped && !space.isFull() && isOld(file);
+    }
+
+    private boolean isOld(DataFile file) {
+        return loop.hasElapsed(file.bornNs, tuning.regroupAfter());
     }
 
     /** An aged file, and the oldest other journal files that fit with it, in a small part of the free space. */

@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param reserveBytes the free space below which appends are refused, kept for repairs and for regrouping
  * @param commitGap the least time between the starts of two group commits
  * @param settle how long a file is left alone after a change, in case all of it dies or its space is wanted again
- * @param regroupAfter the age at which a journal file is rewritten in segment order
+ * @param regroupAfter the age at which a journal file is rewritten in segment order, unless the broker is busy
  * @param deleteBytesPerSecond the pace at which unused files are deleted while the disk is not full
  */
 public record StorageTuning(

@@ -74,6 +74,50 @@ class LongHistoryTest {
         }
     }
 
+    /** Fills ten journal files a second with a segment of each shard, and returns the files from before. */
+    private List<String> stayBusy(int number, int shards, int seconds) {
+        List<String> before = disk.filesWithData();
+        for (int offset = 0; offset < 10 * seconds; offset++) {
+            long at = offset;
+            byte[] payload = new byte[StorageTuning.SMALL.fileBytes() / shards];
+            write(IntStream.range(0, shards)
+                    .mapToObj(shard -> Block.of(new SegmentId(shard, 1, number), at, 1, payload))
+                    .toList());
+            world.runFor(Duration.ofMillis(100));
+        }
+        return before;
+    }
+
+    @Test
+    void aBusyBrokerWritesEachByteOnceUntilItsLoadFalls() {
+        stayBusy(0, SHARDS, 2);
+        List<String> first = stayBusy(1, SHARDS, 15);
+        assertThat(disk.filesWithData()).containsAll(first).hasSizeGreaterThanOrEqualTo(170);
+
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(disk.filesWithData()).hasSizeLessThanOrEqualTo(24);
+    }
+
+    @Test
+    void aBusyBrokerMergesOldFilesThatAreRead() {
+        stayBusy(0, SHARDS, 2);
+        List<String> first = stayBusy(1, SHARDS, 5);
+        world.await(store.read(new SegmentId(0, 1, 0), 0, 20, 1 << 20));
+
+        stayBusy(2, SHARDS, 5);
+        assertThat(disk.filesWithData()).filteredOn(first::contains).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aBusyBrokerMergesOnceItsExtentsTakeTooMuchMemory() {
+        stayBusy(0, 1024, 2);
+        List<String> first = stayBusy(1, 1024, 22);
+        assertThat(disk.filesWithData()).containsAll(first);
+
+        stayBusy(2, 1024, 6);
+        assertThat(disk.filesWithData()).filteredOn(first::contains).hasSizeLessThanOrEqualTo(1);
+    }
+
     @Test
     void theOldestFilesDieWithoutBeingCopiedButALaggardPinsLittle() {
         fill(0, 4);
