@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has {@link Witness}es sync how far this writer's logs are durable, and then lets the logs release that much. One round serves all
- * shards. It ends with the first of these:
+ * shards, and a few may overlap. Each ends with the first of these:
  *
  * <ol>
  *   <li>Most voting members have synced, and so has this node. Every takeover hears one of those members.
@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WitnessRounds {
     private static final int RECRUITS_AT_ONCE = 3;
+
+    /** A round that waited for the one before would just miss each witness's next sync. More would only add messages. */
+    private static final int ROUNDS_AT_ONCE = 3;
 
     private final Loop loop;
     private final Network network;
@@ -62,7 +65,7 @@ public final class WitnessRounds {
     private List<Member> members = List.of();
     private List<Member> voters = List.of();
     private long votersVersion;
-    private boolean underWay;
+    private int underWay;
 
     public WitnessRounds(Loop loop, Network network, Metadata metadata, String self, Witness own) {
         this.loop = loop;
@@ -84,8 +87,8 @@ public final class WitnessRounds {
     }
 
     private void begin() {
-        if (!underWay && !durable.isEmpty()) {
-            underWay = true;
+        if (underWay < ROUNDS_AT_ONCE && !durable.isEmpty()) {
+            underWay++;
             // What was found before a lull says nothing of how a node is now.
             Predicate<Long> isOld = ns -> loop.hasBeenAwake(ns, loop.timings().backendSilence());
             silent.values().removeIf(isOld);
@@ -289,7 +292,7 @@ public final class WitnessRounds {
         private void finish() {
             over = true;
             rounds.add(loop.awakeNs() - beganNs);
-            underWay = false;
+            underWay--;
             standIns = Set.copyOf(synced);
             if (timer != null) {
                 timer.cancel();
