@@ -89,7 +89,7 @@ final class Regrouper {
                 .min(Comparator.comparing(DataFile::isSound)
                         .thenComparingLong(file -> -file.deadBytes)
                         .thenComparingLong(file -> file.bornNs))
-                .ifPresent(file -> rewrite(isAged(file) && file.isSound() ? withNext(file) : List.of(file), overdue));
+                .ifPresent(file -> rewrite(isDueForMerge(file, putsOff) && file.isSound() ? withNext(file) : List.of(file), overdue));
     }
 
     private boolean putsMergesOff() {
@@ -101,7 +101,7 @@ final class Regrouper {
     private boolean isDue(DataFile file, boolean reclaims, boolean putsOff, Duration overdue) {
         return canBeRewritten(file)
                 && (!file.isSound()
-                        || (isAged(file) && (!putsOff || file.wasReadWhenOld(tuning.regroupAfter())))
+                        || isDueForMerge(file, putsOff)
                         || file.hasHeldDeadBlocks(loop, overdue)
                         || (reclaims && loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful()));
     }
@@ -110,8 +110,8 @@ final class Regrouper {
         return !file.open && !file.extents.isEmpty() && !file.mustBeKept();
     }
 
-    private boolean isAged(DataFile file) {
-        return !file.grouped && !space.isFull() && isOld(file);
+    private boolean isDueForMerge(DataFile file, boolean putsOff) {
+        return !file.grouped && !space.isFull() && isOld(file) && (!putsOff || file.wasReadWhenOld(tuning.regroupAfter()));
     }
 
     private boolean isOld(DataFile file) {
