@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has {@link Witness}es sync how far this writer's logs are durable, and then lets the logs release that much. One round serves all
- * shards, and a few may overlap. Each ends with the first of these:
+ * shards, and two may overlap. Each ends with the first of these:
  *
  * <ol>
  *   <li>Most voting members have synced, and so has this node. Every takeover hears one of those members.
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class WitnessRounds {
     private static final int RECRUITS_AT_ONCE = 3;
 
-    /** A round that waited for the one before would just miss each witness's next sync. More would only add messages. */
-    private static final int ROUNDS_AT_ONCE = 3;
+    /** A round that waited for the one before would just miss each witness's next sync. More would gain little, and add messages. */
+    private static final int ROUNDS_AT_ONCE = 2;
 
     private final Loop loop;
     private final Network network;

@@ -43,7 +43,7 @@ class WitnessRoundsTest {
     }
 
     @Test
-    void slowWitnessesOweThreeRoundsAtMost() {
+    void slowWitnessesOweTwoRoundsAtMost() {
         int[] notes = {0};
         scene.world.wires().drop(message -> {
             notes[0] += message.request() instanceof Witness.Note && message.to().equals("metadata-1") ? 1 : 0;
@@ -55,7 +55,7 @@ class WitnessRoundsTest {
             sent.add(scene.call(shard).send());
             scene.runMillis(10);
         }
-        assertThat(notes[0]).isEqualTo(3);
+        assertThat(notes[0]).isEqualTo(2);
         assertThat(sent).noneMatch(CompletableFuture::isDone);
 
         slow.lift();
