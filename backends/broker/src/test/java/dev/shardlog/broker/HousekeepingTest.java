@@ -33,7 +33,8 @@ class HousekeepingTest {
             SMALL.settle(),
             SMALL.regroupAfter(),
             1,
-            SMALL.deleteBytesPerSecond());
+            SMALL.deleteBytesPerSecond(),
+ SMALL.busyFiles());
 
     private final Scene scene =
             new Scene(1, 3, new BrokerTuning(UNSCRUBBED, BrokerTuning.SMALL.refillBytesPerSecond()));

@@ -40,9 +40,6 @@ final class Regrouper {
 
     private static final int MAX_MERGED_FILES = 8;
 
-    /** A broker is busy if it has so many journal files that are too young to be merged. Padding is then a small part of them. */
-    private static final int BUSY_FILES = 16;
-
     /** A busy broker merges only what exceeds this. It is about 30 MB of heap. */
     private static final int MAX_UNMERGED_EXTENTS = 1 << 18;
 
@@ -93,7 +90,7 @@ final class Regrouper {
     }
 
     private boolean putsMergesOff() {
-        return catalog.sum(file -> file.grouped || isOld(file) ? 0 : 1) >= BUSY_FILES
+        return catalog.sum(file -> file.grouped || isOld(file) ? 0 : 1) >= tuning.busyFiles()
                 && catalog.sum(file -> file.grouped ? 0 : Math.max(LEAST_EXTENTS, file.extents.size()))
                         <= MAX_UNMERGED_EXTENTS;
     }

@@ -16,6 +16,8 @@ import java.time.Duration;
  * @param settle how long a file is left alone after a change, in case all of it dies or its space is wanted again
  * @param regroupAfter the age at which a journal file is rewritten in segment order, unless the broker is busy
  * @param deleteBytesPerSecond the pace at which unused files are deleted while the disk is not full
+ * @param busyFiles a broker is busy while it has so many journal files that are too young to be merged. They should stand for
+ *     a rate at which padding is a small part of them
  */
 public record StorageTuning(
         int fileBytes,
@@ -26,7 +28,8 @@ public record StorageTuning(
         Duration settle,
         Duration regroupAfter,
         long scrubBytesPerSecond,
-        long deleteBytesPerSecond) {
+        long deleteBytesPerSecond,
+        int busyFiles) {
     public StorageTuning {
         require(fileBytes <= 1 << 30, "positions in a file fit 31 bits");
         require(ioBytes > 0 && ioBytes % Disk.DIRECT_ALIGNMENT == 0, "reads and writes are whole pages");
@@ -41,9 +44,10 @@ public record StorageTuning(
             Duration.ofSeconds(5),
             Duration.ofMinutes(2),
             8 << 20,
-            192 << 20);
+            192 << 20,
+            16);
 
-    /** Rolls, recycles and regroups files within a short simulation. */
+    /** Rolls, recycles and regroups files within a short simulation, under any load. */
     public static final StorageTuning SMALL = new StorageTuning(
             64 << 10,
             8 << 10,
@@ -53,5 +57,10 @@ public record StorageTuning(
             Duration.ofSeconds(1),
             Duration.ofSeconds(3),
             1 << 20,
-            2 << 20);
+            2 << 20,
+            Integer.MAX_VALUE);
+
+    public StorageTuning withBusyFiles(int files) {
+        return new StorageTuning(fileBytes, ioBytes, queueBytes, reserveBytes, commitGap, settle, regroupAfter, scrubBytesPerSecond, deleteBytesPerSecond, files);
+    }
 }

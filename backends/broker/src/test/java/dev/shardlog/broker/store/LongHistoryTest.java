@@ -33,7 +33,7 @@ class LongHistoryTest {
         return world.await(BlockStore.open(
                 node,
                 disk,
-                StorageTuning.SMALL,
+                StorageTuning.SMALL.withBusyFiles(StorageTuning.DEFAULT.busyFiles()),
                 segment -> {
                     fatesAsked++;
                     return dead.contains(segment);

@@ -25,7 +25,7 @@ final class PrefetcherTest {
     private final BlockStore store = world.await(BlockStore.open(
             world.start("broker", disk),
             disk,
-            new StorageTuning(FILE_BYTES, 8 << 10, 1 << 20, 0, Duration.ZERO, never, never, 1, 1),
+            new StorageTuning(FILE_BYTES, 8 << 10, 1 << 20, 0, Duration.ZERO, never, never, 1, 1, 1),
             segment -> false,
             () -> Duration.ofDays(1)));
 

@@ -29,7 +29,7 @@ final class ReadsTest {
     private final BlockStore store = world.await(BlockStore.open(
             node,
             disk,
-            new StorageTuning(1 << 20, 8 << 10, 1 << 20, 0, Duration.ZERO, NEVER, NEVER, 1, 1),
+            new StorageTuning(1 << 20, 8 << 10, 1 << 20, 0, Duration.ZERO, NEVER, NEVER, 1, 1, 1),
             segment -> false,
             () -> Duration.ofDays(1)));
 
