@@ -28,7 +28,8 @@ class BrokerOverloadTest {
             Duration.ofSeconds(5),
             Duration.ofMinutes(2),
             8 << 20,
-            16 << 20, StorageTuning.DEFAULT.busyFiles());
+            16 << 20,
+            StorageTuning.DEFAULT.busyFiles());
 
     private final World world = new World(1);
     private final FakeRegistry registry = new FakeRegistry(world);

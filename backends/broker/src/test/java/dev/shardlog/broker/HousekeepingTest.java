@@ -34,7 +34,7 @@ class HousekeepingTest {
             SMALL.regroupAfter(),
             1,
             SMALL.deleteBytesPerSecond(),
- SMALL.busyFiles());
+            SMALL.busyFiles());
 
     private final Scene scene =
             new Scene(1, 3, new BrokerTuning(UNSCRUBBED, BrokerTuning.SMALL.refillBytesPerSecond()));

@@ -236,7 +236,8 @@ final class SpareTurnsTest {
                 packs.addAll(bucket.keys(Keys.SPARES));
             }
         }
-        assertThat(packs).allMatch(key -> Keys.parsePack(key).orElseThrow().last().number() < 60 / SEGMENT_SECONDS);
+        assertThat(packs)
+                .allMatch(key -> Keys.parsePack(key).orElseThrow().last().number() < 60 / SEGMENT_SECONDS);
         for (int look = 0; look < 90; look++) {
             pass(1);
             assertThat(secondsMissing(16)).isLessThan(40);

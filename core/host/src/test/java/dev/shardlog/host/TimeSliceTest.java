@@ -18,7 +18,8 @@ class TimeSliceTest {
             assertThat(loop.call(TimeSlice::ofThisThreadNs)).isEqualTo(shortNs);
             List<Worker> workers = List.of(loop.promptWorker("prompt"), loop.worker("ordinary"));
             assertThat(workers)
-                    .map(worker -> loop.call(() -> worker.run(TimeSlice::ofThisThreadNs)).join())
+                    .map(worker -> loop.call(() -> worker.run(TimeSlice::ofThisThreadNs))
+                            .join())
                     .containsExactly(shortNs, ordinaryNs);
         }
     }

@@ -86,7 +86,8 @@ final class Regrouper {
                 .min(Comparator.comparing(DataFile::isSound)
                         .thenComparingLong(file -> -file.deadBytes)
                         .thenComparingLong(file -> file.bornNs))
-                .ifPresent(file -> rewrite(isDueForMerge(file, putsOff) && file.isSound() ? withNext(file) : List.of(file), overdue));
+                .ifPresent(file -> rewrite(
+                        isDueForMerge(file, putsOff) && file.isSound() ? withNext(file) : List.of(file), overdue));
     }
 
     private boolean putsMergesOff() {
@@ -108,7 +109,10 @@ final class Regrouper {
     }
 
     private boolean isDueForMerge(DataFile file, boolean putsOff) {
-        return !file.grouped && !space.isFull() && isOld(file) && (!putsOff || file.wasReadWhenOld(tuning.regroupAfter()));
+        return !file.grouped
+                && !space.isFull()
+                && isOld(file)
+                && (!putsOff || file.wasReadWhenOld(tuning.regroupAfter()));
     }
 
     private boolean isOld(DataFile file) {

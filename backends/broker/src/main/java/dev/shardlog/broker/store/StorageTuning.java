@@ -61,6 +61,16 @@ public record StorageTuning(
             Integer.MAX_VALUE);
 
     public StorageTuning withBusyFiles(int files) {
-        return new StorageTuning(fileBytes, ioBytes, queueBytes, reserveBytes, commitGap, settle, regroupAfter, scrubBytesPerSecond, deleteBytesPerSecond, files);
+        return new StorageTuning(
+                fileBytes,
+                ioBytes,
+                queueBytes,
+                reserveBytes,
+                commitGap,
+                settle,
+                regroupAfter,
+                scrubBytesPerSecond,
+                deleteBytesPerSecond,
+                files);
     }
 }

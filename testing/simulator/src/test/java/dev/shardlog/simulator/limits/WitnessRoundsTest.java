@@ -46,7 +46,8 @@ class WitnessRoundsTest {
     void slowWitnessesOweTwoRoundsAtMost() {
         int[] notes = {0};
         scene.world.wires().drop(message -> {
-            notes[0] += message.request() instanceof Witness.Note && message.to().equals("metadata-1") ? 1 : 0;
+            notes[0] +=
+                    message.request() instanceof Witness.Note && message.to().equals("metadata-1") ? 1 : 0;
             return false;
         });
         Wires.Rule slow = scene.world.wires().hold(message -> message.request() instanceof Witness.Note);
