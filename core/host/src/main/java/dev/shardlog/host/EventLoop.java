@@ -179,16 +179,6 @@ public final class EventLoop implements Loop, AutoCloseable {
         return worker(job, () -> {});
     }
 
-    /** Lets the loop's own thread go before busy ones when it wakes up, as a {@link #promptWorker} does. */
-    public void takeShortTurns() {
-        execute(TimeSlice::shortenForThisThread);
-    }
-
-    @Override
-    public Worker promptWorker(String job) {
-        return worker(job, TimeSlice::shortenForThisThread);
-    }
-
     @Override
     public Worker lesserWorker(String job) {
         return worker(job, () -> Niceness.lowerThisThread(Niceness.QUARTER));

@@ -63,11 +63,6 @@ public interface Loop extends Executor {
     /** Returns a new worker for blocking work. */
     Worker worker(String name);
 
-    /** Like {@link #worker}, but it goes before busy threads when it wakes up. It suits brief tasks that writes wait for. */
-    default Worker promptWorker(String name) {
-        return worker(name);
-    }
-
     /** Like {@link #worker}, but it gets a quarter of an ordinary thread's time where they compete. It suits work that can fill all cores. */
     default Worker lesserWorker(String name) {
         return worker(name);

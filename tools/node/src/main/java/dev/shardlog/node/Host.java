@@ -177,7 +177,6 @@ public final class Host {
             return build(() -> new DiskWitness(loop, network, name, node.data().top()));
         }
         EventLoop side = node.newLoop("notes");
-        side.takeShortTurns();
         Network notes = sockets.withSideLoop(new SocketNetwork(side, node.credentials()));
         return side.call(() -> new DiskWitness(side, notes, name, node.data().top()));
     }

@@ -71,10 +71,6 @@ public final class Node implements AutoCloseable {
 
     private synchronized void assemble() {
         Host host = newHost("main");
-        // Writes wait for this loop. An indexer's is too busy with searches to gain.
-        if (config.role() != Role.INDEXER) {
-            host.eventLoop().takeShortTurns();
-        }
         // The port comes first, so that a second copy of a running node stops before it joins in its place.
         host.listen();
         watchDisk(host);

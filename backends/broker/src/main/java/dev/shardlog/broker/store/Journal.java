@@ -75,7 +75,7 @@ final class Journal {
         this.catalog = catalog;
         this.space = space;
         this.tuning = tuning;
-        this.committer = loop.promptWorker("journal");
+        this.committer = loop.worker("journal");
         this.commitOut = new PageWriter(tuning.ioBytes());
         this.closer = loop.worker("journal-close");
         this.closeOut = new PageWriter(tuning.ioBytes());

@@ -69,7 +69,7 @@ final class ReceiptLog {
         this.loop = loop;
         this.disk = disk;
         this.store = store;
-        this.worker = loop.promptWorker("receipt-log");
+        this.worker = loop.worker("receipt-log");
         this.files = NAMES.stream().map(name -> new KeptFile(disk, name)).toList();
         this.commit = new Trigger(loop, Duration.ZERO, this::commit);
         this.beganNs = loop.nowNs();

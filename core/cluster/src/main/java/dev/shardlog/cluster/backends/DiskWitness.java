@@ -36,7 +36,7 @@ public final class DiskWitness implements Witness {
     public DiskWitness(Loop loop, Network network, String name, Disk disk) {
         this.loop = loop;
         this.name = name;
-        this.worker = loop.promptWorker("witness");
+        this.worker = loop.worker("witness");
         this.burst = new Burst(new Trigger(loop, Duration.ZERO, this::sync));
         this.files = new WitnessFiles(disk);
         try {

@@ -70,11 +70,6 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     }
 
     @Override
-    public Worker promptWorker(String name) {
-        return real.promptWorker(name);
-    }
-
-    @Override
     public Worker lesserWorker(String name) {
         return real.lesserWorker(name);
     }
