@@ -95,6 +95,14 @@ final class DataFile {
         return deadBytes > 0 && loop.hasElapsed(deadSinceNs, time);
     }
 
+    /**
+     * Whether the journal is about to write over old bytes, which a read through the page cache would fetch ahead. A file that
+     * grows has none, and is better read that way: direct reads hold a lock that each write at its end must wait for.
+     */
+    boolean isBeingOverwritten() {
+        return open && sizeBytes > framesEnd;
+    }
+
     boolean wasReadWhenOld(Duration age) {
         return readNs - bornNs >= age.toNanos();
     }

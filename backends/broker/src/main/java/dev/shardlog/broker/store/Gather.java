@@ -22,7 +22,7 @@ final class Gather {
      * Some offsets of an extent.
      *
      * @param extent a snapshot
-     * @param direct whether its file is being written past the page cache, and so must be read that way
+     * @param direct whether its file is being overwritten past the page cache, and so must be read that way
      */
     record Want(Extent extent, long from, long to, boolean direct) {}
 

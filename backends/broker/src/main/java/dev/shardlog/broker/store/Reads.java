@@ -141,7 +141,8 @@ final class Reads {
                 break;
             }
             long to = Math.min(read.limit(), extent.intact().reachFrom(offset));
-            wants.add(new Gather.Want(extent.snapshot(), offset, to, catalog.file(extent.file).open));
+            wants.add(new Gather.Want(
+                    extent.snapshot(), offset, to, catalog.file(extent.file).isBeingOverwritten()));
             bytes += extent.from == offset ? extent.blockBytes : 0;
             offset = to;
         }
