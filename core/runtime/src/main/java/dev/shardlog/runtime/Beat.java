@@ -22,8 +22,8 @@ public final class Beat {
     /** About so many requests make the mean gap. */
     private static final int MEMORY = 16;
 
-    /** Beside answers that take this long, a beat of twice the period adds a quarter at most, and it halves the cost of rounds. */
-    private static final long SLOW_ANSWER_NS = 2 * 1000 * PERIOD_MICROS;
+    /** Beside answers that take this long, a beat of twice the period adds a sixth on average, and it halves the cost of rounds. */
+    private static final long SLOW_ANSWER_NS = 3 * 1000 * PERIOD_MICROS;
 
     /** A client sends this part of a period early, which leaves its writers time to take the entries in. */
     private static final int LEAD_PARTS = 4;

@@ -81,6 +81,15 @@ class BeatTest {
         assertThat(rounds).as("in 400 ms on quick disks").isBetween(95, 105);
     }
 
+    @Test
+    void noBeatIsLeftOutForRoundsOfTenMilliseconds() {
+        setDisksDelay(Duration.ofMillis(5));
+        crowd(2000);
+        rounds = 0;
+        crowd(1000);
+        assertThat(rounds).as("in 400 ms").isBetween(95, 105);
+    }
+
     private void setDisksDelay(Duration most) {
         scene.cluster
                 .names(Role.BROKER)
