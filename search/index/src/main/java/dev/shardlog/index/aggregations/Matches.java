@@ -47,11 +47,7 @@ public final class Matches {
 
         Window into(Window window) {
             window.reset(base, end);
-            if (words.length == 0) {
-                return window.set(docs, 0, docs.length);
-            }
-            System.arraycopy(words, 0, window.words(), 0, words.length);
-            return window;
+            return isDense() ? window.set(words, 0) : window.set(docs, 0, docs.length);
         }
     }
 

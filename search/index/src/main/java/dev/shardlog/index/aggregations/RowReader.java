@@ -57,7 +57,7 @@ final class RowReader {
         Window window = Window.ofThread();
         for (int base = 0; base < maxDoc; base = window.end()) {
             window.reset(base, (int) Math.min(maxDoc, (long) base + Window.MOST_DOCS));
-            System.arraycopy(bits, base / Long.SIZE, window.words(), 0, window.wordCount());
+            window.set(bits, base / Long.SIZE);
             count(window.docs(), window.size(), times, counts);
         }
     }

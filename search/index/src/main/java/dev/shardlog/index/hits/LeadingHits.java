@@ -101,7 +101,7 @@ final class LeadingHits implements HitCollector {
         }
         if (bar < Long.MAX_VALUE && top.isByScore(depth)) {
             ruleOutByScore(window, (float) Values.real(bar ^ flip));
-        } else if (bar < Long.MAX_VALUE && window.size() > FEW) {
+        } else if (bar < Long.MAX_VALUE && window.hasMoreThan(FEW)) {
             ruleOutByLevel(window, top.level(depth));
         }
     }
@@ -142,7 +142,7 @@ final class LeadingHits implements HitCollector {
         Matcher scoring = requireNonNull(matcher);
         if (scoring.bestScore() < least) {
             window.reset(window.base(), window.end());
-        } else if (window.size() > FEW) {
+        } else if (window.hasMoreThan(FEW)) {
             rivals = rivals != null ? rivals : scoring.rivals();
             rivals.retain(window, least);
         }

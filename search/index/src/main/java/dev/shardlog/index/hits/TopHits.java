@@ -160,7 +160,7 @@ public final class TopHits implements HitCollector {
         if (best < last.score()) {
             window.reset(window.base(), window.end());
         }
-        if (window.size() <= FEW) {
+        if (!window.hasMoreThan(FEW)) {
             return;
         }
         if (best > last.score()) {

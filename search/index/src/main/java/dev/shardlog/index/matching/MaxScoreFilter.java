@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the documents that may reach a score, from the most that each part of a sum can add.
  *
- * <p>It goes through the terms' {@link Peaks} first, best term first. A peak is a rival if its own score is enough, or if it has other
- * parts, and would be enough with the most that those can add. Any other document is judged 64 at a time. It has a part that is enough
+ * <p>The {@link PeakJudge} goes through the peaks of the best terms first. Any other document is judged 64 at a time. It has a part that is enough
  * alone. Or it has as many parts as it takes of the best, one of which is <b>essential</b>: not among the weakest, which all together
  * fall short.
  */
@@ -20,8 +19,6 @@ final class MaxScoreFilter implements ScoreFilter {
     /** Sums of floats are rounded, and a document that ties may still win. */
     private static final double MARGIN = 1 - 1e-5;
 
-    private static final long[] NO_DOCS = new long[Window.MOST_DOCS / Long.SIZE];
-
     /** @param term null unless it has peaks */
     private record Part(Matcher docs, float most, @Nullable TermScorer term) {}
 
@@ -29,7 +26,9 @@ final class MaxScoreFilter implements ScoreFilter {
     private double everywhere;
     private double mostOfAll;
 
-    /** Best first, once they are all there. */
+    /** The parts that have peaks. Both lists have the best first, once they are all there. */
+    private final List<TermScorer> terms = new ArrayList<>();
+
     private boolean sorted;
 
     /** The parts as they are outside their peaks. Null until a score is so low that those matter. */
@@ -65,6 +64,11 @@ final class MaxScoreFilter implements ScoreFilter {
         }
         if (!sorted) {
             parts.sort(MaxScoreFilter::bestFirst);
+            for (Part part : parts) {
+                if (part.term != null) {
+                    terms.add(part.term);
+                }
+            }
             sorted = true;
         }
         Window rivals = window.spare();
@@ -80,21 +84,25 @@ final class MaxScoreFilter implements ScoreFilter {
 
     /** Returns whether a document that is no peak may be a rival too. */
     private boolean addPeaks(Window rivals, double needed) throws IOException {
-        long[] shared = null;
         // No document scores more, unless it is a peak of a term that has had its turn.
         double rest = mostOfAll;
-        for (int i = 0; i < parts.size() && rest >= needed; i++) {
-            Part part = parts.get(i);
-            if (part.term != null) {
-                if (shared == null) {
-                    shared = parts.size() == 1
-                            ? NO_DOCS
-                            : overlapsOf(parts, parts.size(), rivals, needed).words();
+        int turns = 0;
+        boolean any = false;
+        for (; turns < terms.size() && rest >= needed; turns++) {
+            TermScorer term = terms.get(turns);
+            rest = rest - term.bestScore() + term.peaks().usualScore;
+            any |= term.peaks().moveTo(rivals);
+        }
+        if (any) {
+            Window plain = rivals.spare();
+            double mostOfPlain = 0;
+            for (Part part : parts) {
+                if (part.term == null) {
+                    part.docs.addTo(plain);
+                    mostOfPlain += part.most;
                 }
-                double others = rest - part.most;
-                part.term.addPeaks(rivals, needed, shared, needed - others);
-                rest = others + part.term.usualScore();
             }
+            PeakJudge.ofThread().findRivals(terms, turns, plain, mostOfPlain, needed, rivals);
         }
         return rest >= needed;
     }
@@ -103,7 +111,7 @@ final class MaxScoreFilter implements ScoreFilter {
         if (usual == null) {
             usual = new ArrayList<>();
             for (Part part : parts) {
-                float most = part.term == null ? part.most : part.term.usualScore();
+                float most = part.term == null ? part.most : part.term.peaks().usualScore;
                 if (most > 0) {
                     usual.add(new Part(part.docs, most, null));
                 }

@@ -13,18 +13,19 @@ final class TermScorer extends ScoringMatcher {
     private final Postings postings;
     private final Similarity.SimScorer similarity;
     private final float best;
-    private @Nullable Peaks peaks;
+    private final long @Nullable [] bits;
+    private @Nullable PeakCursor peaks;
 
-    /** Where the last window began in a list of postings, and among the peaks. */
+    /** Where the last window began in a list of postings. */
     private int firstListed;
-
-    private int firstPeak;
 
     TermScorer(Matcher docs, Postings postings, Similarity.SimScorer similarity) {
         super(docs);
         this.postings = postings;
         this.similarity = similarity;
         this.best = postings.bestScore(similarity);
+        this.bits =
+                postings.docs() instanceof DocSet.Marked marked ? marked.bits().getBits() : null;
     }
 
     @Override
@@ -97,39 +98,13 @@ final class TermScorer extends ScoringMatcher {
         rivals.add(this);
     }
 
-    private Peaks peaks() {
-        peaks = peaks != null ? peaks : postings.peaks(similarity);
+    PeakCursor peaks() {
+        peaks = peaks != null ? peaks : new PeakCursor(postings, similarity, best);
         return peaks;
     }
 
-    /** No document but its {@link Peaks} scores higher. */
-    float usualScore() {
-        return Ceiling.bestScore(peaks().others(), postings.mostFrequency(), similarity);
-    }
-
-    /**
-     * Adds those of its peaks in a window's stretch that score enough.
-     *
-     * @param shared the stretch's documents for which {@code withOthers} is enough
-     */
-    void addPeaks(Window rivals, double alone, long[] shared, double withOthers) {
-        int[] docs = peaks().docs();
-        char[] kinds = peaks().kinds();
-        int base = rivals.base();
-        firstPeak = DocSet.gallop(docs, firstPeak, docs.length, base);
-        long[] words = rivals.words();
-        boolean anyAlone = best >= alone;
-        for (int i = firstPeak, end = rivals.end(); i < docs.length && docs[i] < end; i++) {
-            int word = (docs[i] - base) >> 6;
-            long bit = 1L << docs[i];
-            boolean isShared = (shared[word] & bit) != 0;
-            if (anyAlone || isShared) {
-                int frequency = Postings.frequencyOf(kinds[i]);
-                if (frequency == Postings.HIGH_FREQUENCY
-                        || similarity.score(frequency, Postings.normOf(kinds[i])) >= (isShared ? withOthers : alone)) {
-                    words[word] |= bit;
-                }
-            }
-        }
+    /** Null if it is listed, and so all its documents are peaks. */
+    long @Nullable [] bits() {
+        return bits;
     }
 }

@@ -19,6 +19,9 @@ public final class Window {
     /** With more words than this for each document, each is sought. */
     private static final int SPARSE = 16;
 
+    /** So many may lie early by chance. */
+    private static final int EARLY = 2;
+
     private static final long[] EMPTY_WORDS = new long[MOST_DOCS / Long.SIZE];
 
     /** What a window and its spares keep between searches. A usual query needs less. */
@@ -115,6 +118,18 @@ public final class Window {
         return count;
     }
 
+    /** Counts no further than it must. */
+    public boolean hasMoreThan(int few) {
+        if (!marked) {
+            return size > few;
+        }
+        int count = 0;
+        for (int i = 0, all = wordCount(); i < all && count <= few; i++) {
+            count += Long.bitCount(words[i]);
+        }
+        return count > few;
+    }
+
     public boolean isEmpty() {
         if (!marked) {
             return size == 0;
@@ -152,41 +167,47 @@ public final class Window {
 
     /** Turns it into a rising list of {@link #size} documents. The caller may move some forward, and {@link #truncate}. */
     public int[] docs() {
-        if (marked) {
-            int count = size();
-            if (count < wordCount() / SPARSE) {
-                listFew(count);
-            } else {
-                list(count);
-            }
+        if (marked && !listIfFew()) {
+            list();
         }
         return docs;
     }
 
-    /** The JVM compares arrays many words at a time. */
-    private void listFew(int count) {
-        int[] listed = overwrittenDocs(count);
-        for (int next = 0, place = 0, all = wordCount(); next < count; ) {
+    /** The JVM compares arrays many words at a time. It gives up as soon as they prove many, which is quicker than counting first. */
+    private boolean listIfFew() {
+        int all = wordCount();
+        docs = ArrayUtil.growNoCopy(docs, all / SPARSE + 2 * Long.SIZE);
+        int[] listed = docs;
+        int next = 0;
+        for (int place = 0; place < all; place++) {
+            if (next > EARLY + place / SPARSE) {
+                return false;
+            }
             int span = Math.min(all - place, EMPTY_WORDS.length);
             int empty = Arrays.mismatch(words, place, place + span, EMPTY_WORDS, 0, span);
-            place += empty < 0 ? span : empty;
+            place += empty < 0 ? span - 1 : empty;
             for (long word = words[place]; word != 0; word &= word - 1) {
                 listed[next++] = base + (place << WORD_SHIFT) + Long.numberOfTrailingZeros(word);
             }
-            place++;
         }
+        marked = false;
+        size = next;
+        return true;
     }
 
     /** A branch on what a word holds would be mispredicted. So empty words are left out first, and the others write more than they have. */
-    private void list(int count) {
+    private void list() {
         int all = wordCount();
         filled = ArrayUtil.growNoCopy(filled, all);
         int[] places = filled;
         long[] bits = words;
         int used = 0;
+        int count = 0;
         for (int i = 0; i < all; i++) {
             places[used] = i;
-            used += -Long.bitCount(bits[i]) >>> 31;
+            int its = Long.bitCount(bits[i]);
+            used += -its >>> 31;
+            count += its;
         }
         int[] listed = overwrittenDocs(count);
         boolean dense = count > DENSE * used;
@@ -236,12 +257,30 @@ public final class Window {
         return this;
     }
 
-    public Window set(Window other) {
-        if (other.marked) {
-            System.arraycopy(other.words, 0, overwrittenWords(), 0, wordCount());
-            return this;
+    /** Makes it hold some bits, of which the word at {@code from} stands for its base. */
+    public Window set(long[] bits, int from) {
+        System.arraycopy(bits, from, overwrittenWords(), 0, wordCount());
+        return this;
+    }
+
+    /** Makes it hold some documents, which may come in any order, and twice. It may reorder them. */
+    void setUnordered(int[] some, int count) {
+        if (count > wordCount() / SPARSE) {
+            reset(base, end).words();
+            mark(some, 0, count);
+            return;
         }
-        return set(other.docs, 0, other.size);
+        Arrays.sort(some, 0, count);
+        int[] listed = overwrittenDocs(count);
+        size = 0;
+        for (int i = 0; i < count; i++) {
+            listed[size] = some[i];
+            size += i == 0 || some[i] != some[i - 1] ? 1 : 0;
+        }
+    }
+
+    public Window set(Window other) {
+        return other.marked ? set(other.words, 0) : set(other.docs, 0, other.size);
     }
 
     /** Makes it hold the whole stretch. */
@@ -286,7 +325,7 @@ public final class Window {
 
     private void add(long[] segment) {
         Window into = !marked && size == 0 ? this : spare();
-        System.arraycopy(segment, base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
+        into.set(segment, base >> WORD_SHIFT);
         if (!into.equals(this)) {
             add(into);
         }

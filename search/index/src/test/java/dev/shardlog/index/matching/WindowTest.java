@@ -32,7 +32,20 @@ class WindowTest {
                     .distinct()
                     .toArray();
             window.reset(base, end).set(docs, 0, docs.length).words();
+            assertThat(window.hasMoreThan(docs.length - 1)).isTrue();
+            assertThat(window.hasMoreThan(docs.length)).isFalse();
             assertThat(Arrays.copyOf(window.docs(), window.size())).isEqualTo(docs);
+        }
+    }
+
+    @Test
+    void documentsMayComeInAnyOrderAndTwice() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 200; count++) {
+            int[] some = random.ints(count, 1000, 1100).toArray();
+            int[] rising = Arrays.stream(some).sorted().distinct().toArray();
+            window.fill().setUnordered(some, count);
+            assertThat(Arrays.copyOf(window.docs(), window.size())).isEqualTo(rising);
         }
     }
 

@@ -59,6 +59,15 @@ class RankedSearchTest {
 
     @Test
     void theFirstHitsAreTheHeadOfAllMatches() throws Exception {
+        check(SEARCHES, 5);
+    }
+
+    @Test
+    void soAreThoseOfLongQueries() throws Exception {
+        check(SEARCHES / 4, 40);
+    }
+
+    private void check(int searches, int mostWords) throws Exception {
         StoredIndex index = new StoredIndex("shop", PROPERTIES);
         index.write(IntStream.range(0, PRODUCTS).mapToObj(this::upsert).toList());
         index.settle();
@@ -66,8 +75,8 @@ class RankedSearchTest {
             Finder usual = new Finder(new SegmentWorkers(others, 2, 1), others, 1 << 30);
             Finder alone = new Finder(new SegmentWorkers(Runnable::run, 1, 1), others, 1 << 30);
             Finder plain = new Finder(new SegmentWorkers(Runnable::run, 1, 1), 0);
-            for (int i = 0; i < SEARCHES; i++) {
-                String words = Product.words(random, random.nextInt(1, 6));
+            for (int i = 0; i < searches; i++) {
+                String words = Product.words(random, random.nextInt(1, mostWords + 1));
                 String body = "{'track_total_hits': true, '_source': false, 'size': %d, %s}"
                         .formatted(
                                 random.nextInt(1, 30),
