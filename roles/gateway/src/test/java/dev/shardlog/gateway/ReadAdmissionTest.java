@@ -124,9 +124,14 @@ class ReadAdmissionTest {
 
     @Test
     void twoSecondsOfColdCodeSendClientsElsewhereAndRefuseNothing() {
-        readNs = 3 * READ_NS;
         send("shop", 800);
         node.execute(this::turn);
+        // Hiccups before it use up no patience.
+        for (int hiccup = 0; hiccup < 50; hiccup++) {
+            hiccupNs = 60_000_000;
+            world.runFor(Duration.ofMillis(200));
+        }
+        readNs = 3 * READ_NS;
         world.runFor(Duration.ofSeconds(2));
         assertThat(admission.isBusy()).isTrue();
         readNs = READ_NS;

@@ -21,12 +21,12 @@ public final class ReadAdmission {
     /** So many late ticks in a row show a queue. Fewer may be a pause, and the burst after it. */
     private static final int LATE_TICKS = 4;
 
-    /** A queue is an overload once ticks have been late for this long in all, or one is later than {@link #LONGEST_TURN}. */
+    /** A queue is an overload once it has lasted this long in all, or a tick is later than {@link #LONGEST_TURN}. */
     private static final long PATIENCE_NS = Duration.ofSeconds(4).toNanos();
 
     private static final Duration LONGEST_TURN = Duration.ofSeconds(1);
 
-    /** It takes so many times as long without a late tick to earn that patience back. */
+    /** It takes so many times as long without a queue to earn that patience back. */
     private static final int CALM_TIMES = 4;
 
     /** So many late ticks prolong an overload. A single late tick is the collector, or a wait for a core. */
@@ -105,7 +105,7 @@ public final class ReadAdmission {
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
         long turnNs = loop.nowNs() - tickedNs;
         tickedNs += turnNs;
-        patienceNs = Math.clamp(patienceNs + (lateTicks > 0 ? -turnNs : turnNs / CALM_TIMES), 0, PATIENCE_NS);
+        patienceNs = Math.clamp(patienceNs + (lateTicks >= LATE_TICKS ? -turnNs : turnNs / CALM_TIMES), 0, PATIENCE_NS);
         if (isOverloaded()
                 ? lateTicks >= LATE_TICKS_IN_OVERLOAD
                 : lateTicks >= LATE_TICKS && (patienceNs == 0 || turnNs > LONGEST_TURN.toNanos())) {
