@@ -98,7 +98,14 @@ public final class PeerHealth<P> {
 
     /** The best standing first. Equals keep their order. */
     public List<P> ranked(List<P> peers) {
-        return peers.stream().sorted(Comparator.comparing(this::standingOf)).toList();
+        for (P peer : peers) {
+            if (!trusts(peer)) {
+                return peers.stream()
+                        .sorted(Comparator.comparing(this::standingOf))
+                        .toList();
+            }
+        }
+        return List.copyOf(peers);
     }
 
     /** How often a trusted peer has become suspect. */

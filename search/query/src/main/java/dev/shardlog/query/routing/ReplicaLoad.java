@@ -1,9 +1,14 @@
 package dev.shardlog.query.routing;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.query.messages.Load;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What one gateway has lately seen of one replica. Old news fades, so a replica that is avoided is tried again. */
 final class ReplicaLoad {
@@ -17,7 +22,21 @@ final class ReplicaLoad {
     /** About how many recent answers the latency covers. */
     private static final int MEMORY = 4;
 
+    /** What a state of the metadata says of it. */
+    record Listing(@Nullable Member member, boolean stopping) {
+        boolean isUp() {
+            return member != null && member.up();
+        }
+
+        String zone() {
+            return member == null ? "" : member.zone();
+        }
+    }
+
+    final String name;
     private final Loop loop;
+    private Listing listing = new Listing(null, false);
+    private WeakReference<@Nullable ClusterState> listedIn = new WeakReference<>(null);
     private Load reported = Load.IDLE;
     private long reportedNs;
     private double latencyNs;
@@ -28,10 +47,20 @@ final class ReplicaLoad {
     /** The later of its last answer, and the first request after it had none. */
     private long heardNs;
 
-    ReplicaLoad(Loop loop) {
+    ReplicaLoad(Loop loop, String name) {
+        this.name = name;
         this.loop = loop;
         this.reportedNs = loop.nowNs();
         this.answeredNs = reportedNs;
+    }
+
+    /** Each search asks this of every replica, so it is looked up once for each state. */
+    Listing listing(ClusterState state) {
+        if (!listedIn.refersTo(state)) {
+            listedIn = new WeakReference<>(state);
+            listing = new Listing(state.members().get(name), StoppingNodes.includes(state, name));
+        }
+        return listing;
     }
 
     void asked() {

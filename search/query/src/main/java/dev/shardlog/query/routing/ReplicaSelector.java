@@ -8,7 +8,6 @@ import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
-import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.Load;
@@ -119,15 +118,19 @@ public final class ReplicaSelector {
 
     /** The best first. */
     public List<String> byLoad(List<String> replicas) {
-        return byLoad(replicas, access.metadata.state().zoneOf(access.node));
+        return byLoad(replicas, ownZone(access.metadata.state()));
     }
 
     /** For a request that needs a shard's latest writes. Where other zones read those from the bucket, the writer's has them first. */
     public <R> CompletableFuture<R> anyOf(int shard, Question<R> question) {
         ClusterState state = access.metadata.state();
         Member writer = Economy.isReadFromBucket(state, shard) ? state.ownerOf(shard) : null;
-        String zone = writer == null ? state.zoneOf(access.node) : writer.zone();
+        String zone = writer == null ? ownZone(state) : writer.zone();
         return inOrder(state.layout(), byLoad(state.layout().replicasOf(shard), zone), question);
+    }
+
+    private String ownZone(ClusterState state) {
+        return loadOf(access.node).listing(state).zone();
     }
 
     private List<String> byLoad(List<String> replicas, String zone) {
@@ -135,14 +138,15 @@ public final class ReplicaSelector {
         long nowNs = loop.nowNs();
         List<Candidate> all = new ArrayList<>(replicas.size());
         for (String name : replicas) {
+            ReplicaLoad load = loadOf(name);
             all.add(new Candidate(
                     name,
-                    isUsable(state, name)
-                            ? scoreNs(loadOf(name), state.zoneOf(name).equals(zone), nowNs)
+                    isUsable(state, load)
+                            ? scoreNs(load, load.listing(state).zone().equals(zone), nowNs)
                             : Double.MAX_VALUE));
         }
         Collections.shuffle(all, loop.random());
-        all.sort(Comparator.comparingDouble(Candidate::scoreNs));
+        all.sort((one, other) -> Double.compare(one.scoreNs(), other.scoreNs()));
         List<String> order = new ArrayList<>(all.size());
         all.forEach(candidate -> order.add(candidate.name()));
         return order;
@@ -164,7 +168,7 @@ public final class ReplicaSelector {
         ClusterState state = access.metadata.state();
         List<String> order = new ArrayList<>(replicas);
         Collections.rotate(order, turn);
-        order.sort(Comparator.comparing(name -> !isUsable(state, name)));
+        order.sort(Comparator.comparing(name -> !isUsable(state, loadOf(name))));
         return order;
     }
 
@@ -181,7 +185,7 @@ public final class ReplicaSelector {
                     || load.backlog(nowNs) > 1
                     || (load.silenceNs(nowNs)
                                     < loop.timings().longestReplicaHedge().toNanos()
-                            && isUsable(state, replicas.get(i)))) {
+                            && isUsable(state, load))) {
                 least = Math.min(least, backlog);
             }
         }
@@ -304,8 +308,7 @@ public final class ReplicaSelector {
         }
 
         private boolean isUp(String name) {
-            Member member = access.metadata.state().members().get(name);
-            return member != null && member.up();
+            return loadOf(name).listing(access.metadata.state()).isUp();
         }
 
         /** A hedge ends only on a failure that is not transient. */
@@ -316,7 +319,7 @@ public final class ReplicaSelector {
     }
 
     public <R> CompletableFuture<R> call(String indexer, Request<R> request) {
-        Member member = access.metadata.state().members().get(indexer);
+        Member member = loadOf(indexer).listing(access.metadata.state()).member();
         return member == null
                 ? failedFuture(Failure.retryable(indexer + " has not started"))
                 : network.call(member.address(), request, PATIENCE);
@@ -357,15 +360,18 @@ public final class ReplicaSelector {
                                 after.id() == before.id() && after.replicas().equals(before.replicas())));
     }
 
-    private boolean isUsable(ClusterState state, String name) {
-        Member member = state.members().get(name);
-        if ((member == null || !member.up()) && health.trusts(name)) {
-            health.suspect(name, "the metadata has it as down");
+    private boolean isUsable(ClusterState state, ReplicaLoad load) {
+        if (!health.trusts(load.name)) {
+            return false;
         }
-        return health.trusts(name) && !StoppingNodes.includes(state, name);
+        ReplicaLoad.Listing listing = load.listing(state);
+        if (!listing.isUp()) {
+            health.suspect(load.name, "the metadata has it as down");
+        }
+        return listing.isUp() && !listing.stopping();
     }
 
     private ReplicaLoad loadOf(String name) {
-        return loads.computeIfAbsent(name, unseen -> new ReplicaLoad(loop));
+        return loads.computeIfAbsent(name, unseen -> new ReplicaLoad(loop, unseen));
     }
 }
