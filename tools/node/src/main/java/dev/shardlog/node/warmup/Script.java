@@ -6,6 +6,7 @@ import dev.shardlog.host.HttpServer.Call;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,11 +191,11 @@ final class Script {
 
     private String onOffer(boolean withPrice) {
         String range = "{'range':{'" + (withVariants ? "variants." : "");
-        int least = draw(400);
+        BigDecimal least = draw(2) == 0 ? BigDecimal.valueOf(draw(40_000), 2) : BigDecimal.valueOf(draw(400));
         String clauses = range + "stock':{'gt':0}}}"
                 + (withPrice
                         ? "," + range + "price':{'gte':" + least + (draw(2) == 0 ? ",'lt':" : ",'lte':")
-                                + (least + 1 + draw(200)) + "}}}"
+                                + least.add(BigDecimal.valueOf(1 + draw(200))) + "}}}"
                         : "");
         return withVariants ? "{'nested':{'path':'variants','query':{'bool':{'filter':[" + clauses + "]}}}}" : clauses;
     }

@@ -57,7 +57,7 @@ final class ToyCluster {
         Presence presence = nodes.join(name, Role.INDEXER, "");
         LocalNetwork own = nodes.networkOf(name);
         if (!withLucene) {
-            CannedReplica.serveOn(own);
+            new CannedReplica(loop.random()).serveOn(own);
             return;
         }
         LogSource log = LogSource.of(
