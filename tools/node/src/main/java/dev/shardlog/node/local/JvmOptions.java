@@ -29,9 +29,6 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     private static final int LEAST_SHARE_OF_CORES = 8;
 
-    /** With this many, the other roles can afford the JVM's own inlining. See journal/write-tail.md. */
-    private static final int ROOMY_CORES_PER_NODE = 2;
-
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
@@ -92,13 +89,10 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
     /**
      * Every process of a role compiles the same code, and they all begin together, at the start and at a switch. So they inline
      * less, and a method leaves out the branches that it has not seen taken only until one is. A limit of 0 would also turn off
-     * the compiler's intrinsics, so that each lambda is allocated by a native call.
+     * the compiler's intrinsics, so that each lambda is allocated by a native call. The launcher gives installed nodes the same limits,
+     * unless they are indexers. See journal/warm-start.md.
      */
     private List<String> compilers(Role role, ClusterOptions cluster) {
-        int nodes = Arrays.stream(Role.values()).mapToInt(cluster::count).sum();
-        if (role != Role.INDEXER && ROOMY_CORES_PER_NODE * nodes <= cores) {
-            return List.of("-XX:CICompilerCount=3");
-        }
         return role == Role.INDEXER && CORES_PER_INDEXER * cluster.indexers() <= cores
                 ? List.of(
                         "-XX:CICompilerCount=6",
