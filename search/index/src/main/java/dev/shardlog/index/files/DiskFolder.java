@@ -1,6 +1,6 @@
 package dev.shardlog.index.files;
 
-import static dev.shardlog.index.files.SteadyOutput.PIECE_BYTES;
+import static dev.shardlog.index.files.WriteBack.PIECE_BYTES;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -27,14 +27,27 @@ public final class DiskFolder extends NIOFSDirectory {
 
     private static final ScopedValue<Boolean> UNREAD = ScopedValue.newInstance();
 
+    private final WriteBack writeBack;
+
     public DiskFolder(Path path) throws IOException {
+        this(path, WriteBack.OF_THIS_PROCESS);
+    }
+
+    DiskFolder(Path path, WriteBack writeBack) throws IOException {
         super(path);
+        this.writeBack = writeBack;
     }
 
     @Override
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
         Path path = directory.resolve(name);
-        return new OutputStreamIndexOutput(path.toString(), name, new SteadyOutput(path), WRITE_BYTES);
+        return new OutputStreamIndexOutput(path.toString(), name, new SteadyOutput(path, writeBack), WRITE_BYTES);
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        super.rename(source, target);
+        writeBack.rename(directory.resolve(source), directory.resolve(target));
     }
 
     /**
@@ -49,6 +62,7 @@ public final class DiskFolder extends NIOFSDirectory {
     public void deleteFile(String name) throws IOException {
         try (FileChannel file = UNREAD.isBound() ? openToShrink(directory.resolve(name)) : null) {
             super.deleteFile(name);
+            writeBack.forget(directory.resolve(name));
             if (file != null) {
                 for (long pieces = (file.size() - 1) / PIECE_BYTES; pieces > 0; pieces--) {
                     file.truncate(pieces * PIECE_BYTES);

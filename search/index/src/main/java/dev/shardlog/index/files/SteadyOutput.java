@@ -1,31 +1,29 @@
 package dev.shardlog.index.files;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Writes a new file, and sends a large one on to the disk piece by piece. The system would let gigabytes pile up and write them
- * at once, and every sync on that disk would wait for seconds. A small file is left to the system: merges keep those few, and
- * delete most before they cost the disk anything.
+ * Writes a new file, and hands a large one to the {@link WriteBack} as it grows. A small file is left to the system: merges keep
+ * those few, and delete most before they cost the disk anything.
  */
-class SteadyOutput extends PieceStream {
+final class SteadyOutput extends PieceStream {
     static final int SMALL_BYTES = 16 << 20;
 
-    /** Another process's sync waits for about one of these. */
-    static final int PIECE_BYTES = 1 << 20;
-
+    private final Path path;
+    private final WriteBack writeBack;
     private final FileChannel file;
     private long written;
-    private long sent;
+    private long handedOver;
 
-    SteadyOutput(Path path) throws IOException {
-        this.file = FileChannel.open(
-                path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    SteadyOutput(Path path, WriteBack writeBack) throws IOException {
+        this.path = path;
+        this.writeBack = writeBack;
+        this.file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        writeBack.forget(path);
     }
 
     @Override
@@ -33,33 +31,21 @@ class SteadyOutput extends PieceStream {
         for (ByteBuffer rest = ByteBuffer.wrap(piece, offset, count); rest.hasRemaining(); ) {
             written += file.write(rest);
         }
-        while (written - sent > SMALL_BYTES) {
-            sendPiece();
+        while (written - handedOver > SMALL_BYTES) {
+            handOver(handedOver + WriteBack.PIECE_BYTES);
         }
     }
 
     @Override
     public void close() throws IOException {
-        try (file) {
-            while (sent > 0 && sent < written) {
-                sendPiece();
-            }
+        file.close();
+        if (handedOver > 0 && handedOver < written) {
+            handOver(written);
         }
     }
 
-    private void sendPiece() throws IOException {
-        long count = Math.min(PIECE_BYTES, written - sent);
-        send(sent, count);
-        sent += count;
-    }
-
-    /** Returns when the disk has these bytes. Only a mapping lets Java sync a part of a file. */
-    void send(long from, long count) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            file.map(FileChannel.MapMode.READ_WRITE, from, count, arena).force();
-        } catch (IOException | UncheckedIOException failed) {
-            // Some file systems map nothing. A fault of the disk shows here too, or in a later read's checksum.
-            file.force(false);
-        }
+    private void handOver(long end) {
+        writeBack.add(path, handedOver, end);
+        handedOver = end;
     }
 }

@@ -1,6 +1,6 @@
 package dev.shardlog.index.files;
 
-import static dev.shardlog.index.files.SteadyOutput.PIECE_BYTES;
+import static dev.shardlog.index.files.WriteBack.PIECE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.testkit.KnownBug;
