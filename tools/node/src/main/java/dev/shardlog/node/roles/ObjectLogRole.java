@@ -89,6 +89,6 @@ final class ObjectLogRole {
             BucketFollower.start(node, host, checked, node::startOver);
             return service;
         });
-        SwitchDrill.start(Role.OBJECT_LOG, host::isOnObjects, () -> false);
+        SwitchDrill.start(Role.OBJECT_LOG, host::isOnObjects);
     }
 }

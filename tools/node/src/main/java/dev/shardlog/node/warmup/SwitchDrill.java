@@ -8,14 +8,11 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Timings;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -38,22 +35,14 @@ public final class SwitchDrill {
     private static final Duration LONGEST_STEP = Duration.ofMinutes(1);
     private static final Duration LOOK_GAP = Duration.ofMillis(50);
 
-    private static final Duration COMPILER_WATCH = Duration.ofMillis(500);
-
-    /** The threads' worth of compiling from which a method has to queue. */
-    private static final double BUSY_COMPILER = 0.5;
-
     /** The private nodes are cold and share one thread, and must not give each other up for that. */
     private static final Timings PATIENT = new Timings(Timings.MAX_SCALE);
 
     private final CompletableFuture<Done> broken = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop("warm-up-switch", PATIENT, broken::completeExceptionally);
     private final BooleanSupplier isNeedless;
-    private final BooleanSupplier mustWait;
 
-    /** @param mustWait asked before each stage, until it is false. It may block */
-    SwitchDrill(BooleanSupplier isNeedless, BooleanSupplier mustWait) {
-        this.mustWait = mustWait;
+    SwitchDrill(BooleanSupplier isNeedless) {
         this.isNeedless = isNeedless;
     }
 
@@ -61,16 +50,14 @@ public final class SwitchDrill {
      * Returns at once. It does nothing in a node that has no long {@link WarmUp}.
      *
      * @param isOnObjects ends it, since real writes then do its work. Other threads ask it
-     * @param hasRealWrites while it is so, each stage waits for the compiler to be done with their code
      */
-    public static void start(Role role, BooleanSupplier isOnObjects, BooleanSupplier hasRealWrites) {
+    public static void start(Role role, BooleanSupplier isOnObjects) {
         if (WarmUp.goesOn()) {
             Thread.ofPlatform().name("warm-up-drill").daemon().start(() -> {
                 try {
                     Thread.sleep(DELAY);
                     if (!isOnObjects.getAsBoolean()) {
-                        int pages = new SwitchDrill(isOnObjects, () -> hasRealWrites.getAsBoolean() && isCompilerBusy())
-                                .play(role, SWITCHES, ENTRIES_BETWEEN);
+                        int pages = new SwitchDrill(isOnObjects).play(role, SWITCHES, ENTRIES_BETWEEN);
                         LOG.debug("the warm-up has played its switches, and read {} pages", pages);
                     }
                 } catch (InterruptedException | RuntimeException trouble) {
@@ -78,14 +65,6 @@ public final class SwitchDrill {
                 }
             });
         }
-    }
-
-    /** Watches it for a while. */
-    private static boolean isCompilerBusy() {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        long beforeMillis = compiler.getTotalCompilationTime();
-        LockSupport.parkNanos(COMPILER_WATCH.toNanos());
-        return compiler.getTotalCompilationTime() - beforeMillis > BUSY_COMPILER * COMPILER_WATCH.toMillis();
     }
 
     /**
@@ -109,7 +88,6 @@ public final class SwitchDrill {
     private int play(Function<String, Bucket> buckets, int switches, int entriesBetween) {
         ToySwitch toy = loop.call(() -> new ToySwitch(loop, buckets));
         for (int played = 0; played <= switches && !isNeedless.getAsBoolean(); played++) {
-            giveWay();
             if (played > 0) {
                 await(toy::order);
             }
@@ -119,14 +97,6 @@ public final class SwitchDrill {
             });
         }
         return loop.call(toy::pages);
-    }
-
-    private void giveWay() {
-        long sinceNs = loop.nowNs();
-        boolean waits = true;
-        while (waits && !loop.hasElapsed(sinceNs, LONGEST_STEP)) {
-            waits = mustWait.getAsBoolean();
-        }
     }
 
     private CompletableFuture<Done> until(BooleanSupplier condition) {

@@ -3,7 +3,6 @@ package dev.shardlog.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -13,22 +12,11 @@ class SwitchDrillTest {
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "OBJECT_LOG"})
     void shardsMoveThereAndBackWhileTheyAreWrittenAndRead(Role role) {
-        assertThat(new SwitchDrill(() -> false, () -> false).play(role, 2, 1000))
-                .isPositive();
-    }
-
-    @Test
-    void eachStageGivesWayUntilTheCompilerIsFree() {
-        AtomicInteger looks = new AtomicInteger();
-
-        var _ = new SwitchDrill(() -> false, () -> looks.incrementAndGet() % 3 != 0).play(Role.WRITER, 1, 100);
-
-        assertThat(looks).hasValue(6);
+        assertThat(new SwitchDrill(() -> false).play(role, 2, 1000)).isPositive();
     }
 
     @Test
     void aNodeWhoseShardsAreOnObjectsPlaysNothing() {
-        assertThat(new SwitchDrill(() -> true, () -> false).play(Role.WRITER, 2, 1000))
-                .isZero();
+        assertThat(new SwitchDrill(() -> true).play(Role.WRITER, 2, 1000)).isZero();
     }
 }
