@@ -56,6 +56,19 @@ class LeadInTest {
     }
 
     @Test
+    void noWriteWaitsForATargetThatIsColdButNotSoSlowThatAShardWouldLeave() {
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(20));
+        scene.runMillis(1000);
+        putsTake(350);
+        scene.order(OBJECTS);
+        scene.runMillis(1500);
+        putsTake(80);
+        scene.awaitSettled(OBJECTS);
+
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
     @KnownBug(id = "hang-1612", failsWith = "fallbacks")
     void norToOneThatIsSilentWhileItWarmsUp() {
         var _ = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(20));
