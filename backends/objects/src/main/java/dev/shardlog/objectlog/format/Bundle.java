@@ -31,9 +31,19 @@ public final class Bundle {
     private static final int LEVEL = 1;
     private static final int ZSTD_AT = Block.HEADER_BYTES + Integer.BYTES;
 
-    /** Making one takes longer than compressing a small bundle. */
-    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+    private static final ThreadLocal<Compressor> COMPRESSOR = ThreadLocal.withInitial(Compressor::new);
+
+    /** What a thread keeps. Making a context takes longer than a small bundle, and new arrays would be most of a service's garbage. */
+    private static final class Compressor {
+        private static final int KEPT_BYTES = 4 * FULL_BYTES;
+
+        final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+        private final byte[] kept = new byte[KEPT_BYTES];
+
+        byte[] room(int bytes) {
+            return bytes <= kept.length ? kept : new byte[bytes];
+        }
+    }
 
     private Bundle() {}
 
@@ -50,11 +60,13 @@ public final class Bundle {
         }
         Block first = blocks.getFirst();
         long span = blocks.getLast().nextOffset() - first.offset();
-        byte[] array = new byte[ZSTD_AT + (int) Zstd.compressBound(plainBytes)];
-        int bytes = ZSTD_AT
-                + COMPRESSOR
-                        .get()
-                        .compressByteArray(array, ZSTD_AT, array.length - ZSTD_AT, Block.join(blocks), 0, plainBytes);
+        Compressor compressor = COMPRESSOR.get();
+        int mostBytes = (int) Zstd.compressBound(plainBytes);
+        int plainAt = ZSTD_AT + mostBytes;
+        byte[] array = compressor.room(plainAt + plainBytes);
+        ByteBuffer plain = ByteBuffer.wrap(array).position(plainAt);
+        blocks.forEach(block -> block.copyTo(plain));
+        int bytes = ZSTD_AT + compressor.context.compressByteArray(array, ZSTD_AT, mostBytes, array, plainAt, plainBytes);
         if (bytes > plainBytes - plainBytes / 8 || span > Integer.MAX_VALUE) {
             return blocks;
         }
