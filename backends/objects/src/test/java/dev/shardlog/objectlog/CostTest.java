@@ -62,7 +62,7 @@ class CostTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 33", "100000, 40"})
+    @CsvSource({"100, 33", "54000, 40", "100000, 48", "500000, 83"})
     void aLightLoadMakesFewerPuts(int payloadBytes, int putsPerSecond) {
         Scene scene = new Scene(1, ObjectTuning.DEFAULT);
         scene.world.wires().skipEncoding();

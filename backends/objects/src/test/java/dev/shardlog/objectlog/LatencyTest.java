@@ -24,7 +24,7 @@ class LatencyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 60, 1, 105", "9, 240, 1, 230", "9, 240, 0.45, 155"})
+    @CsvSource({"2, 60, 1, 145", "9, 240, 1, 300", "9, 240, 0.45, 230", "2, 220, 0.72, 200"})
     void meetsTheTargetsWithinTheRequestBudget(
             int services, int megabytesPerSecond, double noise, int maxPutsPerSecond) {
         List<LatencyTrial> trials = LongStream.range(0, Integer.getInteger("trials", 3))
@@ -57,8 +57,8 @@ class LatencyTest {
                 LatencyTrial.quantile(worst, 1));
 
         assertThat(puts).isLessThan(maxPutsPerSecond);
-        assertThat(LatencyTrial.quantile(waits, 0.5)).isLessThan(125);
-        assertThat(LatencyTrial.quantile(waits, 0.99)).isLessThan(250);
-        assertThat(LatencyTrial.quantile(worst, 1)).isLessThan(400);
+        assertThat(LatencyTrial.quantile(waits, 0.5)).isLessThan(110);
+        assertThat(LatencyTrial.quantile(waits, 0.99)).isLessThan(190);
+        assertThat(LatencyTrial.quantile(worst, 1)).isLessThan(300);
     }
 }

@@ -8,13 +8,16 @@ import java.util.Map;
  * a switch can be priced.
  *
  * @param smallPerS puts a second while objects are small
- * @param mostPerS the most puts a second
+ * @param mostPerS the same while they are large, and the load is not heavy
  * @param largeBytes the size at which an object leaves early
+ * @param heavyBytesPerS the load, after compression, from which the pace rises
  */
-public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
+public record PutPace(long smallPerS, long mostPerS, long largeBytes, long heavyBytesPerS) {
     private static final String SMALL = "small_puts_per_s";
     private static final String MOST = "most_puts_per_s";
     private static final String LARGE = "large_object_bytes";
+    private static final String HEAVY = "heavy_bytes_per_s";
+    private static final double MOST_SPEED_UP = 3;
 
     /** Each object is put twice, and the first answer counts. */
     private static final int PUTS_PER_OBJECT = 2;
@@ -37,16 +40,21 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
     public static PutPace of(Condition service) {
         Map<String, Long> figures = service.figures();
         return new PutPace(
-                figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L));
+                figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L), figures.getOrDefault(HEAVY, Long.MAX_VALUE));
     }
 
     public Map<String, Long> figures() {
-        return Map.of(SMALL, smallPerS, MOST, mostPerS, LARGE, largeBytes);
+        return Map.of(SMALL, smallPerS, MOST, mostPerS, LARGE, largeBytes, HEAVY, heavyBytesPerS);
     }
 
-    public double putsPerS(double writesPerS, double bytesPerS) {
+    /** A store takes longer over a larger object, and more writes wait for it. So twice the load gets a quarter more requests. */
+    public double speedUp(double storedBytesPerS) {
+        return Math.clamp(Math.cbrt(storedBytesPerS / (double) heavyBytesPerS), 1, MOST_SPEED_UP);
+    }
+
+    public double putsPerS(double writesPerS, double bytesPerS, double storedBytesPerS) {
         double allowed =
                 Math.clamp(PUTS_PER_OBJECT * bytesPerS / (double) largeBytes, (double) smallPerS, (double) mostPerS);
-        return Math.min(PUTS_PER_OBJECT * writesPerS, allowed);
+        return Math.min(PUTS_PER_OBJECT * writesPerS, allowed * speedUp(storedBytesPerS));
     }
 }

@@ -37,7 +37,7 @@ class ForecastTest {
             cluster.state
                     .members(Role.OBJECT_LOG)
                     .forEach(service -> cluster.conditions.put(
-                            service.name(), new Condition("", new PutPace(50, 150, 1 << 20).figures())));
+                            service.name(), new Condition("", new PutPace(50, 150, 1 << 20, 1 << 30).figures())));
         });
     }
 

@@ -6,11 +6,11 @@ import java.time.Duration;
 /**
  * Sizes and periods of an object-log service. None of them carries safety.
  *
- * @param putsPerSecond the most that a service starts while it puts objects twice. With objects of a quarter of {@code objectBytes}, four fifths more
+ * @param putsPerSecond the most that a service starts while it hedges, up to {@link #heavyBytesPerSecond}
  * @param minFlushGap the least time that it takes for each of the two puts of a small object
  * @param hurryBytes from this size on, before compression, an object leaves as soon as {@code putsPerSecond} allows
  * @param brownout the average time of a put above which objects are no longer put twice
- * @param rideBytesPerSecond the load on a service, after compression, up to which every batch rides in two objects
+ * @param rideBytesPerSecond the load on a service, after compression, up to which every batch rides in two objects. Above it, objects are put three times
  * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
  * @param carryRatio the bytes that may be carried again for each new byte
  * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
@@ -40,7 +40,7 @@ public record ObjectTuning(
             Duration.ofMillis(30),
             256 << 10,
             Duration.ofMillis(200),
-            34_000_000,
+            15_000_000,
             Duration.ofMillis(90),
             0.25,
             512 << 20,
@@ -84,6 +84,11 @@ public record ObjectTuning(
     /** The size of each of a window's objects. */
     public int windowObjectBytes() {
         return (int) Math.clamp(windowBytes() / 6, 1, 2L * objectBytes);
+    }
+
+    /** The load, after compression, from which a service makes more than {@code putsPerSecond}. */
+    public long heavyBytesPerSecond() {
+        return objectBytes * 2L / 3;
     }
 
     public long budgetGapNs() {

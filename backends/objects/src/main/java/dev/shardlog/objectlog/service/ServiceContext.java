@@ -57,13 +57,13 @@ public record ServiceContext(
     }
 
     /** The same for a large object. */
-    public long budgetGapNs(int puts) {
+    private long budgetGapNs(int puts) {
         return Math.min(flushGapNs(puts), stretched(tuning.budgetGapNs()));
     }
 
-    /** The same for a heavy one. The time that a store takes grows with an object, so that is worth more requests. */
-    public long heavyGapNs(int puts) {
-        return budgetGapNs(puts) * (registry.isThrifty() ? 6 : 5) / 9;
+    /** The same under this load. */
+    public long budgetGapNs(int puts, double storedBytesPerS) {
+        return Math.round((double) budgetGapNs(puts) / putPace().speedUp(storedBytesPerS));
     }
 
     /** From this size on, an object is large. */
@@ -73,7 +73,7 @@ public record ServiceContext(
 
     public PutPace putPace() {
         return new PutPace(
-                Math.round(1e9 / (double) flushGapNs(2)), Math.round(1e9 / (double) budgetGapNs(2)), hurryBytes());
+                Math.round(1e9 / (double) flushGapNs(2)), Math.round(1e9 / (double) budgetGapNs(2)), hurryBytes(), tuning.heavyBytesPerSecond() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1));
     }
 
     private long stretched(long gapNs) {

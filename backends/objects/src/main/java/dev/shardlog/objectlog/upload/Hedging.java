@@ -1,13 +1,15 @@
 package dev.shardlog.objectlog.upload;
 
 import dev.shardlog.objectlog.service.ObjectTuning;
+import java.time.Duration;
 
 /**
  * Decides how much to send twice.
  *
  * <p>A store's latency is mostly luck, so putting each object twice, half as often, is quicker for the same number of
- * requests. Letting each batch ride in the next object too gives it two more chances, and costs only bandwidth. Both
- * stop paying when the store answers faster than objects leave, and do harm when the store is slow because it is busy.
+ * requests. Letting each batch ride in the next object too gives it two more chances, and costs only bandwidth. Under
+ * a heavy load that makes objects too slow, so each is put three times instead. All that
+ * stops paying when the store answers faster than objects leave, and does harm when the store is slow because it is busy.
  * Carrying overdue blocks again is paid for by blocks that were confirmed, so in a brownout it adds at most
  * {@link ObjectTuning#carryRatio}, and in an outage nothing.
  */
@@ -31,7 +33,15 @@ final class Hedging {
         earn(tuning.objectBytes());
     }
 
-    boolean putsTwice() {
+    /** How often to put the next object. */
+    int puts(boolean isThrifty) {
+        if (!pays()) {
+            return 1;
+        }
+        return isTooHeavyToRide() && !isThrifty ? 3 : 2;
+    }
+
+    private boolean pays() {
         return typicalPutNs > ObjectTuning.LONE_PUT_GAP.toNanos()
                 && typicalPutNs < tuning.brownout().toNanos();
     }
@@ -43,7 +53,20 @@ final class Hedging {
     }
 
     boolean ridesTwice() {
-        return putsTwice() && recentBytes / LOAD_MEMORY_S <= tuning.rideBytesPerSecond();
+        return pays() && !isTooHeavyToRide();
+    }
+
+    private boolean isTooHeavyToRide() {
+        return storedBytesPerS() > (double) tuning.rideBytesPerSecond();
+    }
+
+    double storedBytesPerS() {
+        return recentBytes / LOAD_MEMORY_S;
+    }
+
+    /** A large batch that is carried makes its next object late too, which is then carried in turn. So it waits longer for that. */
+    Duration carryAfter() {
+        return tuning.carryAfter().multipliedBy(isTooHeavyToRide() ? 2 : 1);
     }
 
     /** One put that hangs is bad luck, so it counts for no more than a slow one. */

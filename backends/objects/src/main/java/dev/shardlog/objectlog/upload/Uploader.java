@@ -247,11 +247,11 @@ final class Uploader {
                     isBundling = false;
                     List<UploadBatch> cargo = withRiders(fresh, inReserve);
                     // A look that finds nothing to send must not make the next lone write wait.
-                    int puts = !cargo.isEmpty() && hedging.putsTwice() && !backlog ? 2 : 1;
+                    int puts = cargo.isEmpty() || backlog ? 1 : hedging.puts(context.registry().isThrifty());
                     if (!cargo.isEmpty()) {
                         upload(cargo, puts);
                         bundling.add(loop.nowNs() - startNs);
-                        rest(startNs, cargo, puts);
+                        rest(startNs, puts);
                     }
                     recheck(puts);
                     // An ordinary batch waits while the reserve is in use, so another look at once would find nothing
@@ -264,12 +264,11 @@ final class Uploader {
     }
 
     /** The gap counts from the start of a flush, so the rate of requests does not depend on the processor. */
-    private void rest(long startNs, List<UploadBatch> sent, int puts) {
+    private void rest(long startNs, int puts) {
         long gapNs = context.flushGapNs(puts);
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
         nextFlushNs = startNs + Math.max(gapNs * puts, backoffNs);
-        boolean isHeavy = storedBytesOf(sent) >= tuning.objectBytes() / 4;
-        long budgetNs = isHeavy ? context.heavyGapNs(puts) : context.budgetGapNs(puts);
+        long budgetNs = context.budgetGapNs(puts, hedging.storedBytesPerS());
         budgetAllowsNs = startNs + Math.max(budgetNs * puts, backoffNs);
     }
 
@@ -306,7 +305,7 @@ final class Uploader {
     private List<UploadBatch> withRiders(List<UploadBatch> fresh, boolean inReserve) {
         List<UploadBatch> cargo = new ArrayList<>(fresh);
         long bytes = fresh.stream().mapToLong(UploadBatch::bytes).sum();
-        hedging.sentNew(storedBytesOf(fresh), loop.nowNs());
+        hedging.sentNew(fresh.stream().mapToLong(UploadBatch::storedBytes).sum(), loop.nowNs());
         boolean rides = !fresh.isEmpty() && hedging.ridesTwice();
         for (UploadBatch batch : unconfirmed) {
             if (batch.isInReserve() == inReserve
@@ -321,18 +320,10 @@ final class Uploader {
         return cargo;
     }
 
-    /** Without the batches that only ride along. */
-    private static long storedBytesOf(List<UploadBatch> cargo) {
-        return cargo.stream()
-                .filter(batch -> batch.copiesInFlight() <= 1)
-                .mapToLong(UploadBatch::storedBytes)
-                .sum();
-    }
-
     private boolean isOverdue(UploadBatch batch) {
         return batch.copiesInFlight() > 0
                 && batch.copiesInFlight() < MAX_COPIES
-                && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
+                && loop.hasElapsed(batch.sentAtNs(), hedging.carryAfter());
     }
 
     private void upload(List<UploadBatch> cargo, int puts) {
