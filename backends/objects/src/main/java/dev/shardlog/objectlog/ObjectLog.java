@@ -124,7 +124,7 @@ public final class ObjectLog {
         network.serve(ProbeUploader.class, probe -> pulse());
         network.serve(AskFitness.class, asked -> completedFuture(opinionOf(bucket)));
         Cleaner cleaner =
-                new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction() || surveys.servesTakeover());
+                new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction() || surveys.servesTakeover(), () -> intake.storedBytesPerS());
         cleaner.start();
         new Standby(context, surveys).start();
 

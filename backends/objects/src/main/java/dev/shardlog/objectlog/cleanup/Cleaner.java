@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class Cleaner {
     private long recordedAtNs;
 
     /** Compaction pauses while {@code deferred}. */
-    public Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier deferred) {
+    public Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier deferred, DoubleSupplier uploadedBytesPerS) {
         this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
@@ -67,7 +68,7 @@ public final class Cleaner {
         this.recordedAtNs = loop.nowNs();
         this.store = context.queue(4);
         this.packs = new PackSweeper(context, Keys.PACKS);
-        this.compactor = new Compactor(context, packs, fetcher, deferred);
+        this.compactor = new Compactor(context, packs, fetcher, deferred, new PackingPace(loop, context.tuning(), uploadedBytesPerS));
     }
 
     public void start() {

@@ -65,6 +65,7 @@ final class Compactor {
     private final PackFinder packs;
     private final Fetcher fetcher;
     private final BooleanSupplier deferred;
+    private final PackingPace pace;
 
     /** The copies that could not be read lately. Packs use another copy, or leave the run where it is. */
     private final Map<Extent, Long> failedAtNs = new HashMap<>();
@@ -74,7 +75,8 @@ final class Compactor {
 
     private int nextShard;
 
-    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher, BooleanSupplier deferred) {
+    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher, BooleanSupplier deferred, PackingPace pace) {
+        this.pace = pace;
         this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
@@ -102,7 +104,7 @@ final class Compactor {
         long small = drafts.stream()
                 .filter(draft -> draft.bytes() < context.tuning().smallPackBytes())
                 .count();
-        Duration pace =
+        Duration pause =
                 Duration.ofNanos(ObjectTuning.LONE_PUT_GAP.toNanos() * FLUSHES_PER_SMALL_PACK * ROUNDS_AT_ONCE * small);
         long nonce = loop.random().nextLong();
         return context.copier()
@@ -114,10 +116,10 @@ final class Compactor {
                         ranges.stream().map(sources -> copy(catalog, sources)).toList()))
                 .thenCompose(copied -> Futures.all(drafts.stream()
                         .filter(PackDraft::isComplete)
-                        .map(draft -> store(catalog, draft))
+                        .map(draft -> pace.toPut(draft.bytes()).thenCompose(turn -> store(catalog, draft)))
                         .toList()))
                 .whenComplete((stored, error) -> shards.forEach(busy::remove))
-                .thenCombine(loop.sleep(pace), (stored, paced) -> Collections.frequency(stored, true));
+                .thenCombine(loop.sleep(pause), (stored, paused) -> Collections.frequency(stored, true));
     }
 
     /** Groups the sources that one request can get: those of one object, in order, with no long gap between. */
@@ -179,7 +181,9 @@ final class Compactor {
         Extent first = sources.getFirst().extent();
         Extent last = sources.getLast().extent();
         int bytes = last.at() + last.bytes() - first.at();
-        return reading.take(bytes)
+        // The gaps are not counted, so they cannot make compaction fall behind.
+        return pace.toGet(sources.stream().mapToLong(each -> each.extent().bytes()).sum())
+                .thenCompose(turn -> reading.take(bytes))
                 .thenCompose(room -> copy(catalog, sources, bytes).whenComplete((done, error) -> room.release()));
     }
 

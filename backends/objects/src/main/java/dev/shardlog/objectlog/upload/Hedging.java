@@ -48,7 +48,7 @@ final class Hedging {
 
     /** Notes bytes that leave for the first time. */
     void sentNew(long bytes, long nowNs) {
-        recentBytes = recentBytes * Math.exp((recentAtNs - nowNs) / 1e9 / LOAD_MEMORY_S) + bytes;
+        recentBytes = storedBytesPerS(nowNs) * LOAD_MEMORY_S + bytes;
         recentAtNs = nowNs;
     }
 
@@ -57,11 +57,11 @@ final class Hedging {
     }
 
     private boolean isTooHeavyToRide() {
-        return storedBytesPerS() > (double) tuning.rideBytesPerSecond();
+        return storedBytesPerS(recentAtNs) > (double) tuning.rideBytesPerSecond();
     }
 
-    double storedBytesPerS() {
-        return recentBytes / LOAD_MEMORY_S;
+    double storedBytesPerS(long nowNs) {
+        return recentBytes * Math.exp((recentAtNs - nowNs) / 1e9 / LOAD_MEMORY_S) / LOAD_MEMORY_S;
     }
 
     /** A large batch that is carried makes its next object late too, which is then carried in turn. So it waits longer for that. */

@@ -103,6 +103,11 @@ public final class UploadIntake implements Uploader.Listener {
         return figures;
     }
 
+    /** Its recent load, after compression. */
+    public double storedBytesPerS() {
+        return uploader.storedBytesPerS();
+    }
+
     public Announcer announcer() {
         return announcer;
     }

@@ -120,6 +120,10 @@ final class Uploader {
         return tuning.shareBytes() - unconfirmedBytes;
     }
 
+    double storedBytesPerS() {
+        return hedging.storedBytesPerS(loop.nowNs());
+    }
+
     /** Whether uploads have been tried for seconds, and none has succeeded. */
     boolean isStalled() {
         return awaitsStore && loop.hasElapsed(awaitsSinceNs, STALL);
@@ -268,7 +272,7 @@ final class Uploader {
         long gapNs = context.flushGapNs(puts);
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
         nextFlushNs = startNs + Math.max(gapNs * puts, backoffNs);
-        long budgetNs = context.budgetGapNs(puts, hedging.storedBytesPerS());
+        long budgetNs = context.budgetGapNs(puts, storedBytesPerS());
         budgetAllowsNs = startNs + Math.max(budgetNs * puts, backoffNs);
     }
 
