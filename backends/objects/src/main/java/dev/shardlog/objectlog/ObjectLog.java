@@ -123,8 +123,12 @@ public final class ObjectLog {
                 asked -> intakeOf(asked.incarnation()).announcer().await(asked.heard()));
         network.serve(ProbeUploader.class, probe -> pulse());
         network.serve(AskFitness.class, asked -> completedFuture(opinionOf(bucket)));
-        Cleaner cleaner =
-                new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction() || surveys.servesTakeover(), () -> intake.storedBytesPerS());
+        Cleaner cleaner = new Cleaner(
+                context,
+                surveys,
+                fetcher,
+                () -> intake.defersCompaction() || surveys.servesTakeover(),
+                () -> intake.storedBytesPerS());
         cleaner.start();
         new Standby(context, surveys).start();
 

@@ -40,7 +40,10 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes, long heavy
     public static PutPace of(Condition service) {
         Map<String, Long> figures = service.figures();
         return new PutPace(
-                figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L), figures.getOrDefault(HEAVY, Long.MAX_VALUE));
+                figures.getOrDefault(SMALL, 0L),
+                figures.getOrDefault(MOST, 0L),
+                figures.getOrDefault(LARGE, 1L),
+                figures.getOrDefault(HEAVY, Long.MAX_VALUE));
     }
 
     public Map<String, Long> figures() {

@@ -59,7 +59,12 @@ public final class Cleaner {
     private long recordedAtNs;
 
     /** Compaction pauses while {@code deferred}. */
-    public Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier deferred, DoubleSupplier uploadedBytesPerS) {
+    public Cleaner(
+            ServiceContext context,
+            BucketScans surveys,
+            Fetcher fetcher,
+            BooleanSupplier deferred,
+            DoubleSupplier uploadedBytesPerS) {
         this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
@@ -68,7 +73,8 @@ public final class Cleaner {
         this.recordedAtNs = loop.nowNs();
         this.store = context.queue(4);
         this.packs = new PackSweeper(context, Keys.PACKS);
-        this.compactor = new Compactor(context, packs, fetcher, deferred, new PackingPace(loop, context.tuning(), uploadedBytesPerS));
+        this.compactor = new Compactor(
+                context, packs, fetcher, deferred, new PackingPace(loop, context.tuning(), uploadedBytesPerS));
     }
 
     public void start() {

@@ -75,7 +75,8 @@ final class Compactor {
 
     private int nextShard;
 
-    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher, BooleanSupplier deferred, PackingPace pace) {
+    Compactor(
+            ServiceContext context, PackSweeper sweeper, Fetcher fetcher, BooleanSupplier deferred, PackingPace pace) {
         this.pace = pace;
         this.deferred = deferred;
         this.context = context;
@@ -182,7 +183,9 @@ final class Compactor {
         Extent last = sources.getLast().extent();
         int bytes = last.at() + last.bytes() - first.at();
         // The gaps are not counted, so they cannot make compaction fall behind.
-        return pace.toGet(sources.stream().mapToLong(each -> each.extent().bytes()).sum())
+        return pace.toGet(sources.stream()
+                        .mapToLong(each -> each.extent().bytes())
+                        .sum())
                 .thenCompose(turn -> reading.take(bytes))
                 .thenCompose(room -> copy(catalog, sources, bytes).whenComplete((done, error) -> room.release()));
     }

@@ -48,7 +48,9 @@ final class PackingPace {
             return Done.now();
         }
         long waitNs = Math.max(0, freeAtNs - loop.nowNs());
-        freeAtNs = loop.nowNs() + waitNs + (long) (1e9 * (double) bytes / Math.max(leastBytesPerS, TRIPS * SPEED_UP * load));
+        freeAtNs = loop.nowNs()
+                + waitNs
+                + (long) (1e9 * (double) bytes / Math.max(leastBytesPerS, TRIPS * SPEED_UP * load));
         return waitNs == 0 ? Done.now() : loop.sleep(Duration.ofNanos(waitNs));
     }
 }

@@ -66,7 +66,8 @@ public final class Bundle {
         byte[] array = compressor.room(plainAt + plainBytes);
         ByteBuffer plain = ByteBuffer.wrap(array).position(plainAt);
         blocks.forEach(block -> block.copyTo(plain));
-        int bytes = ZSTD_AT + compressor.context.compressByteArray(array, ZSTD_AT, mostBytes, array, plainAt, plainBytes);
+        int bytes =
+                ZSTD_AT + compressor.context.compressByteArray(array, ZSTD_AT, mostBytes, array, plainAt, plainBytes);
         if (bytes > plainBytes - plainBytes / 8 || span > Integer.MAX_VALUE) {
             return blocks;
         }

@@ -73,7 +73,10 @@ public record ServiceContext(
 
     public PutPace putPace() {
         return new PutPace(
-                Math.round(1e9 / (double) flushGapNs(2)), Math.round(1e9 / (double) budgetGapNs(2)), hurryBytes(), tuning.heavyBytesPerSecond() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1));
+                Math.round(1e9 / (double) flushGapNs(2)),
+                Math.round(1e9 / (double) budgetGapNs(2)),
+                hurryBytes(),
+                tuning.heavyBytesPerSecond() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1));
     }
 
     private long stretched(long gapNs) {

@@ -251,7 +251,9 @@ final class Uploader {
                     isBundling = false;
                     List<UploadBatch> cargo = withRiders(fresh, inReserve);
                     // A look that finds nothing to send must not make the next lone write wait.
-                    int puts = cargo.isEmpty() || backlog ? 1 : hedging.puts(context.registry().isThrifty());
+                    int puts = cargo.isEmpty() || backlog
+                            ? 1
+                            : hedging.puts(context.registry().isThrifty());
                     if (!cargo.isEmpty()) {
                         upload(cargo, puts);
                         bundling.add(loop.nowNs() - startNs);

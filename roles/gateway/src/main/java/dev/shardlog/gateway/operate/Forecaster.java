@@ -130,7 +130,8 @@ final class Forecaster {
         double putsPerS = uploaders
                 * services.stream()
                         .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
-                        .mapToDouble(pace -> pace.putsPerS(writesPerS / uploaders, bytesPerS / uploaders, bytesPerS / uploaders / BUNDLE_RATIO))
+                        .mapToDouble(pace -> pace.putsPerS(
+                                writesPerS / uploaders, bytesPerS / uploaders, bytesPerS / uploaders / BUNDLE_RATIO))
                         .average()
                         .orElse(0);
         Set<String> served = zonesOf(services.stream());
