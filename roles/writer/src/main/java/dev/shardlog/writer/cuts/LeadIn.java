@@ -7,7 +7,6 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import java.time.Duration;
 
 /**
  * Copies of a shard's live writes, sent ahead to where it is about to move. The first real load on a path meets code
@@ -15,14 +14,11 @@ import java.time.Duration;
  * and no client waits for a copy. They go to a segment that is never linked, and so is cleaned up like any orphan.
  *
  * <p>A <em>round</em> ends when all that was sent before it began is confirmed. The path is warm once a few rounds in a row
- * are quick. A store that is merely slow never shows that, so a lead-in is cut short after a while. The longer its worst round
- * was, the larger is the backlog that has to clear, and the longer it may last.
+ * are quick. A slow store or full cores never show that, so a lead-in is cut short after a while, or after twice that if it has
+ * met a cold round. It goes on longer only while its rounds are so long that the shard would move only to fall back.
  */
 public final class LeadIn implements Loglet.Listener {
     private static final int ROUNDS = 4;
-
-    /** It may last this many times as long as its longest round. */
-    private static final int PATIENCE = 6;
 
     final Destination destination;
 
@@ -31,14 +27,14 @@ public final class LeadIn implements Loglet.Listener {
     private final long maxRoundBytes;
     private final Loglet.Appender appender;
     private final Runnable onOver;
-    private final long beganNs;
     private long appended;
     private long roundEnd;
     private long roundBytes;
     private long roundBeganNs;
-    private long longestRoundNs;
     private int rounds;
     private int quickInARow;
+    private boolean wasSlow;
+    private boolean isOverdue;
     private boolean over;
 
     /** It copies about {@code maxRoundBytes} in a round at most, and so holds twice that. */
@@ -49,26 +45,33 @@ public final class LeadIn implements Loglet.Listener {
         this.maxRoundBytes = maxRoundBytes;
         this.onOver = onOver;
         this.appender = backend.loglet(spare, destination.placement()).open(this);
-        this.beganNs = loop.nowNs();
         beginRound();
-        loop.schedule(loop.timings().leadIn(), this::cutShort);
+        loop.schedule(loop.timings().leadIn(), this::prolongIfCold);
+        loop.schedule(loop.timings().slowLeadIn(), this::end);
+    }
+
+    private void prolongIfCold() {
+        if (rounds > 0 && (quickInARow < rounds || isRoundCold())) {
+            loop.schedule(loop.timings().leadIn(), this::cutShort);
+        } else {
+            cutShort();
+        }
     }
 
     /** A target that confirms nothing is tried all the same, since only writes can show that it is dead. */
     private void cutShort() {
-        long allowedNs = Math.min(
-                PATIENCE * Math.max(longestRoundNs, roundNs()),
-                loop.timings().slowLeadIn().toNanos());
-        long leftNs = beganNs + allowedNs - loop.nowNs();
-        if (over || rounds == 0 || leftNs <= 0) {
+        isOverdue = true;
+        if (rounds == 0 || !(wasSlow || isRoundSlow())) {
             end();
-        } else {
-            loop.schedule(Duration.ofNanos(leftNs), this::cutShort);
         }
     }
 
-    private long roundNs() {
-        return loop.awakeNs() - roundBeganNs;
+    private boolean isRoundCold() {
+        return loop.hasBeenAwake(roundBeganNs, loop.timings().coldPath());
+    }
+
+    private boolean isRoundSlow() {
+        return loop.hasBeenAwake(roundBeganNs, loop.timings().slowAppend());
     }
 
     boolean isOver() {
@@ -105,9 +108,9 @@ public final class LeadIn implements Loglet.Listener {
             return;
         }
         rounds++;
-        longestRoundNs = Math.max(longestRoundNs, roundNs());
-        quickInARow = roundNs() < loop.timings().coldPath().toNanos() ? quickInARow + 1 : 0;
-        if (quickInARow < ROUNDS) {
+        wasSlow = isRoundSlow();
+        quickInARow = isRoundCold() ? 0 : quickInARow + 1;
+        if (wasSlow || (quickInARow < ROUNDS && !isOverdue)) {
             beginRound();
         } else {
             end();

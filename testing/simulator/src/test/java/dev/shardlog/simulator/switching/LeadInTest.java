@@ -61,7 +61,7 @@ class LeadInTest {
         scene.runMillis(1000);
         putsTake(350);
         scene.order(OBJECTS);
-        scene.runMillis(1500);
+        scene.runMillis(1100);
         putsTake(80);
         scene.awaitSettled(OBJECTS);
 
