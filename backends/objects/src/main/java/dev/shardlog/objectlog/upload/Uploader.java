@@ -236,10 +236,12 @@ final class Uploader {
         long startNs = loop.nowNs();
         boolean inReserve = needsReserve();
         List<UploadBatch> fresh = chooseFresh(inReserve);
+        // The next objects catch up with what a hiccup leaves over, so that is no reason to stop hedging.
         boolean backlog = unconfirmed.stream()
-                        .filter(batch -> batch.copiesInFlight() == 0)
-                        .count()
-                > fresh.size();
+                        .filter(batch -> batch.copiesInFlight() == 0 && !fresh.contains(batch))
+                        .mapToLong(UploadBatch::bytes)
+                        .sum()
+                >= mostCargoBytes();
         if (filling != null && fresh.contains(filling)) {
             gathering.add(startNs - fillingSinceNs);
             filling = null;
