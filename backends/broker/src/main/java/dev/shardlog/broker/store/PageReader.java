@@ -46,7 +46,7 @@ final class PageReader {
         }
     }
 
-    /** Reads part of a file in order, only to bring it into the page cache. */
+    /** Reads part of a file, only to bring it into the page cache. */
     void skim(Disk disk, long id, int from, int to) throws IOException {
         try (Disk.File file = disk.open(DataFile.nameOf(id))) {
             for (int at = from; at < to; at += buffer.capacity()) {

@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * reader of a few shards then never pays for the others, and readers of many get the disk's sequential speed.
  *
  * <p>At full speed it would fill the disk's queue, and every sync would wait behind it. So beside appends it keeps to a
- * pace, which is still several times theirs, so that a reader catches up.
+ * pace, which is still several times theirs, so that a reader catches up. And it goes from the end of the file, since the
+ * system would else read megabytes ahead, whatever the pace.
  */
 final class Prefetcher {
     private static final int BYTES_PER_SEEK = 32 << 10;
@@ -40,7 +41,7 @@ final class Prefetcher {
         private final int end;
         private final long startNs = loop.nowNs();
         private final long appendedBefore = appendedBytes;
-        private int at;
+        private int loadedBytes;
 
         Load(DataFile file) {
             this.id = file.id;
@@ -48,14 +49,14 @@ final class Prefetcher {
         }
 
         void proceed() {
-            if (at == end) {
+            if (loadedBytes == end) {
                 ended.complete(Done.DONE);
             } else if (isAhead()) {
                 loop.schedule(REST, this::proceed);
             } else {
-                int from = at;
-                int to = Math.min(end, from + stepBytes);
-                at = to;
+                int to = end - loadedBytes;
+                int from = Math.max(0, to - stepBytes);
+                loadedBytes = end - from;
                 CompletableFuture<Done> step = worker.run(() -> {
                     in.skim(disk, id, from, to);
                     return Done.DONE;
@@ -67,7 +68,9 @@ final class Prefetcher {
         private boolean isAhead() {
             long appended = appendedBytes - appendedBefore;
             double seconds = (loop.nowNs() - startNs) / 1e9;
-            return appended > 0 && at > TIMES_APPENDS * appended && at > LEAST_BYTES_PER_SECOND * seconds;
+            return appended > 0
+                    && loadedBytes > TIMES_APPENDS * appended
+                    && loadedBytes > LEAST_BYTES_PER_SECOND * seconds;
         }
     }
 
