@@ -79,7 +79,7 @@ final class SearchQueue {
     boolean mayPass() {
         long waitedNs = waiting.isEmpty() ? 0 : loop.nowNs() - waiting.getFirst().sinceNs;
         double cameInS = (double) (waitedNs + Math.max(gapNs, earlierGapNs) + BURST_NS) / 1e9;
-        return !overload.isStanding()
+        return !overload.hasLatelyStood()
                 && waitedNs < LONGEST_PASSING_WAIT.toNanos()
                 && waiting.size() < SURGE_TIMES * usualPerS * cameInS;
     }
@@ -124,7 +124,7 @@ final class SearchQueue {
     /** Call it each second. Halves the count of recent searches, and returns whether there is nothing left to remember. */
     boolean fade() {
         recent /= 2;
-        usualPerS = Math.max(USUAL_KEPT * usualPerS, backlog() > 1 || overload.isStanding() ? 0 : recent);
+        usualPerS = Math.max(USUAL_KEPT * usualPerS, backlog() > 1 || overload.hasLatelyStood() ? 0 : recent);
         earlierGapNs = gapNs;
         gapNs = 0;
         return isIdle() && recent < 0.01;

@@ -182,6 +182,17 @@ class SearchTrafficTest {
     }
 
     @Test
+    void anOverloadThatReturnsSoonIsRefusedBeforeSearchesAreDropped() {
+        tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(15));
+        tier.world.runFor(Duration.ofSeconds(4));
+        tier.offer(SHOP, 2 * CAPACITY_PER_S, Duration.ofSeconds(2));
+        tier.world.runFor(Duration.ofSeconds(8));
+        tier.indexers.keySet().forEach(name -> tier.slowness.put(name, 2.5));
+        finish(3);
+        assertThat(tier.p99(during(SHOP, 12, 15))).isLessThan(2000);
+    }
+
+    @Test
     void aBurstIsNotRefused() {
         tier.offer(SHOP, CAPACITY_PER_S / 4, Duration.ofSeconds(3));
         tier.world.after(Duration.ofSeconds(1), () -> tier.offer(SHOP, 4 * CAPACITY_PER_S, Duration.ofMillis(100)));

@@ -21,6 +21,8 @@ public final class StandingQueue {
 
     private static final Duration ENDS_AFTER = Duration.ofSeconds(1);
 
+    private static final Duration REMEMBERED = Duration.ofSeconds(10);
+
     /** A backlog that is an overload however young it is. */
     private static final double GREAT = 10;
 
@@ -30,13 +32,16 @@ public final class StandingQueue {
     private long lastLongNs;
     private double stood;
     private boolean standing;
+    private boolean hasStood;
+    private long stoodNs;
 
     public StandingQueue(Loop loop) {
         this.loop = loop;
     }
 
-    public boolean isStanding() {
-        return standing;
+    /** A queue that follows an overload so soon is most likely more of it. */
+    public boolean hasLatelyStood() {
+        return standing || (hasStood && !loop.hasBeenAwake(stoodNs, REMEMBERED));
     }
 
     /**
@@ -54,6 +59,8 @@ public final class StandingQueue {
         standing = (backlog > GREAT && !mayPass)
                 || stood > BEGINS_AT
                 || (standing && !loop.hasBeenAwake(lastLongNs, ENDS_AFTER));
+        hasStood |= standing;
+        stoodNs = standing ? nowNs : stoodNs;
         return new Load((float) backlog, standing);
     }
 }
