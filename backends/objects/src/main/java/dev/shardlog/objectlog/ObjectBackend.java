@@ -13,6 +13,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
+import dev.shardlog.objectlog.client.LateServices;
 import dev.shardlog.objectlog.client.NearbyReads;
 import dev.shardlog.objectlog.client.ServiceHealth;
 import dev.shardlog.objectlog.client.ServiceLink;
@@ -61,6 +62,7 @@ public final class ObjectBackend implements Backend {
     private final Registry registry;
     private final String zone;
     private final ServiceHealth health;
+    private final LateServices late;
     private final NearbyReads nearby;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
@@ -71,6 +73,7 @@ public final class ObjectBackend implements Backend {
     private final Set<String> down = new TreeSet<>();
 
     private long overloadedNs;
+    private double expectedBytesPerS;
 
     /** For a node that is in no zone. */
     public ObjectBackend(Loop loop, Network network, Registry registry) {
@@ -82,6 +85,7 @@ public final class ObjectBackend implements Backend {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
+        this.late = new LateServices(loop, server -> link(server.holder()));
         this.nearby = new NearbyReads(loop, network);
         this.overloadedNs = loop.nowNs() - SPREAD_FOR.toNanos();
         this.health = new ServiceHealth(loop, network, registry, silent -> {
@@ -101,8 +105,7 @@ public final class ObjectBackend implements Backend {
         if (all.isEmpty()) {
             return Optional.empty();
         }
-        Uploaders few = Uploaders.of(registry, zone);
-        Uploaders uploaders = loop.hasElapsed(overloadedNs, SPREAD_FOR) ? few : few.withNoneStandingBy();
+        Uploaders uploaders = uploaders();
         Registry.Server chosen = uploaders.firstChoice(shard);
         if (!qualifies(chosen, ServiceLink::isWell)) {
             chosen = uploaders.standbys(shard).stream()
@@ -125,12 +128,37 @@ public final class ObjectBackend implements Backend {
             }
             chosen = fit.contains(chosen) ? chosen : fit.get(shard / all.size() % fit.size());
         }
-        return Optional.of(new Placement(List.of(chosen.holder())));
+        return Optional.of(placementOn(late.isEmpty() ? chosen : late.takerFor(chosen, those(ServiceLink::isWell))));
+    }
+
+    private Uploaders uploaders() {
+        Uploaders few = Uploaders.of(registry, zone, expectedBytesPerS);
+        return loop.hasElapsed(overloadedNs, SPREAD_FOR) ? few : few.withNoneStandingBy();
+    }
+
+    private static Placement placementOn(Registry.Server server) {
+        return new Placement(List.of(server.holder()));
+    }
+
+    @Override
+    public void expect(double bytesPerS) {
+        expectedBytesPerS = bytesPerS;
+    }
+
+    /** A thrifty service gathers for so long that an idle one would always seem quicker. */
+    @Override
+    public List<Placement> compareServers() {
+        return registry.isThrifty() || registry.servers().isEmpty()
+                ? List.of()
+                : late.compare(those(ServiceLink::isWell), uploaders().line()).stream()
+                        .map(ObjectBackend::placementOn)
+                        .toList();
     }
 
     /** Deals shards to every service for a while. */
     public void callInStandbys() {
         overloadedNs = loop.nowNs();
+        late.clear();
     }
 
     @Override
@@ -142,8 +170,7 @@ public final class ObjectBackend implements Backend {
                 .map(usual -> others.isEmpty()
                                 || !avoided.contains(usual.holders().getFirst().name())
                         ? usual
-                        : new Placement(
-                                List.of(others.get(shard % others.size()).holder())));
+                        : placementOn(others.get(shard % others.size())));
     }
 
     @Override

@@ -98,20 +98,12 @@ class PlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 600, 6", "false, 600, 3", "true, 80, 3"})
-    void standbysUploadTooForALateServiceOnlyIfItsOwnMachineIsStarved(boolean isStarved, int putMillis, int uploaders) {
+    @CsvSource({"0, false, 3", "140, false, 3", "240, false, 5", "240, true, 3", "900, false, 6"})
+    void theBytesDecideHowManyUpload(int megabytesPerS, boolean isThrifty, int uploaders) {
         Scene six = new Scene(6, ObjectTuning.DEFAULT);
-        TestAppender appender = six.open(0);
-        six.write(1, appender);
-        SimBucket.Latency put = new SimBucket.Latency(putMillis, putMillis + 1);
-        six.bucket.setSpeed(new SimBucket.Speed(put, put, put, 0));
-        for (int turn = 0; turn < 15; turn++) {
-            appender.appendBlocks(1);
-            six.services.node("log-0").cpu().occupy(isStarved ? 90_000_000 : 0);
-            six.pass(100);
-        }
+        six.registry.setThrifty(isThrifty);
+        six.writer.expect(megabytesPerS * 1e6);
         assertThat(IntStream.range(0, 60).mapToObj(six::placed).distinct()).hasSize(uploaders);
-        six.until("confirmation", appender::allDurable);
     }
 
     @Test

@@ -205,6 +205,11 @@ public final class OpenSegment implements Loglet.Listener {
         return appender.isFailing();
     }
 
+    /** See {@link Loglet.Appender#isOvertaken}. */
+    public boolean isOvertaken() {
+        return appender.isOvertaken();
+    }
+
     /** Whether it takes a cut to make durable what it has been given, or to settle which segment holds that. */
     public boolean isBroken() {
         return broken || (!abandoned.isEmpty() && unconfirmed.isEmpty());

@@ -21,6 +21,17 @@ public interface Backend {
         return place(shard);
     }
 
+    /** Says about how much all writers of the cluster append, to whichever backend. It may change what {@link #place} answers. */
+    default void expect(double bytesPerS) {}
+
+    /**
+     * Lets {@link #place} pass over a server that keeps appends waiting while another is quick. A writer calls it once a tick while
+     * it waits, and makes a trial append at each of the places that it returns, whose speed is not known.
+     */
+    default List<Placement> compareServers() {
+        return List.of();
+    }
+
     Loglet loglet(SegmentId segment, Placement placement);
 
     /**

@@ -73,6 +73,11 @@ public interface Loglet {
             return false;
         }
 
+        /** Whether its servers are late, and others of the same backend have been found to be quick. */
+        default boolean isOvertaken() {
+            return false;
+        }
+
         /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
         void close();
     }

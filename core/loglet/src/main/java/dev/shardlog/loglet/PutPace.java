@@ -22,19 +22,22 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes, long heavy
     /** Each object is put twice, and the first answer counts. */
     private static final int PUTS_PER_OBJECT = 2;
 
-    /** At 10,000 writes a second each, they send a service about 80 MB/s. */
-    private static final int WRITERS_FOR_AN_UPLOADER = 14;
+    /** A service can carry twice this, but it then has no room for packing, for a hiccup or for another's shards. */
+    private static final double BYTES_PER_S_FOR_AN_UPLOADER = 50e6;
+
+    private static final int THRIFTY_FACTOR = 2;
 
     private static final int LEAST_UPLOADERS_OF_ALL = 3;
 
-    /** How many of a zone's services upload for its writers. */
-    public static int uploadersOfZone(int services, int writers) {
-        return Math.min(services, Math.max(1, Math.ceilDiv(writers, WRITERS_FOR_AN_UPLOADER)));
+    /** How many of a zone's services upload what its writers append. */
+    public static int uploadersOfZone(int services, double bytesPerS, boolean isThrifty) {
+        double each = BYTES_PER_S_FOR_AN_UPLOADER * (isThrifty ? THRIFTY_FACTOR : 1);
+        return Math.min(services, Math.max(1, (int) Math.ceil(bytesPerS / each)));
     }
 
     /** The same, where writers keep to no zone. */
-    public static int uploadersOfAll(int services, int writers) {
-        return Math.min(services, Math.max(LEAST_UPLOADERS_OF_ALL, uploadersOfZone(services, writers)));
+    public static int uploadersOfAll(int services, double bytesPerS, boolean isThrifty) {
+        return Math.min(services, Math.max(LEAST_UPLOADERS_OF_ALL, uploadersOfZone(services, bytesPerS, isThrifty)));
     }
 
     public static PutPace of(Condition service) {

@@ -37,6 +37,7 @@ public record Timings(double scale) {
                 serviceSilence(),
                 brokerSilence(),
                 slowAppend());
+        ascending("so is a late one", serviceSilence(), lateService(), slowAppend());
         ascending(
                 "a broker is avoided before it is given up",
                 brokerSilence(),
@@ -281,6 +282,11 @@ public record Timings(double scale) {
     /** The silence after which its shards go to other services. */
     public Duration serviceSilence() {
         return millis(250);
+    }
+
+    /** The least wait of an upload after which they go to one that is quick meanwhile. */
+    public Duration lateService() {
+        return millis(300);
     }
 
     /** How much longer it may be silent if it was behind with its appends. */

@@ -35,6 +35,7 @@ import dev.shardlog.runtime.Presence;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.writer.cuts.LeadIn;
 import dev.shardlog.writer.cuts.Linker;
+import dev.shardlog.writer.cuts.PlacementHints;
 import dev.shardlog.writer.cuts.SegmentPolicy;
 import dev.shardlog.writer.health.Contacts;
 import dev.shardlog.writer.health.Fallback;
@@ -98,6 +99,7 @@ public final class Writer {
     private final OutageWatch outages;
     private final Meters meters;
     private final SegmentPolicy steering;
+    private final PlacementHints hints;
     private final Linker linker;
     private final DateWatch dates;
     private final OrderKeeper order;
@@ -137,6 +139,7 @@ public final class Writer {
         this.meters = new Meters(loop, metadata, fallback);
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
+        this.hints = new PlacementHints(loop, metadata, backends, shards);
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
         this.order = new OrderKeeper(loop, metadata);
@@ -288,6 +291,7 @@ public final class Writer {
     private void tick() {
         intake.expire();
         tables.recount(metadata.state());
+        hints.compareServers();
         fallback.watch();
         meters.trySources();
         outages.watch();
@@ -376,6 +380,7 @@ public final class Writer {
         public void released(ShardLog log, Batch batch) {
             releasedWrites += batch.block().span();
             cache.add(log.shard(), batch);
+            hints.logged(log.shard(), batch.block().size());
             OwnedShard owned = shards.get(log.shard());
             if (owned != null) {
                 owned.meter.logged(batch.block().span(), batch.block().size());

@@ -59,6 +59,11 @@ final class ObjectAppender implements Loglet.Appender {
     }
 
     @Override
+    public boolean isOvertaken() {
+        return link.isOvertaken();
+    }
+
+    @Override
     public boolean isQueued() {
         return link.isPushedBack();
     }

@@ -34,16 +34,9 @@ public final class ServiceHealth {
     private static final Duration BEHIND_FOR = Duration.ofSeconds(3);
     private static final Duration MISTAKE_MEMORY = Duration.ofSeconds(30);
 
-    /** A probe touches no store, so only a service that is short of time takes this long over it. */
-    private static final long SLOW_PROBE_NS = Duration.ofMillis(25).toNanos();
-
-    /** About how many recent probes the usual time covers. */
-    private static final int PROBE_MEMORY = 4;
-
     /** What this node has seen of one service. Times are those of {@link Loop#awakeNs}. */
     private static final class Seen {
         int probesUnderWay;
-        long usualProbeNs;
         boolean stalled;
         boolean refused;
         long heardNs = Long.MIN_VALUE;
@@ -89,10 +82,6 @@ public final class ServiceHealth {
     /** Whether it last said that it has been unable to store anything for seconds. */
     boolean isStalled(Placement.Holder service) {
         return seen(service).stalled;
-    }
-
-    boolean isShortOfTime(Placement.Holder service) {
-        return seen(service).usualProbeNs >= SLOW_PROBE_NS;
     }
 
     void answered(Placement.Holder service) {
@@ -162,11 +151,9 @@ public final class ServiceHealth {
         Seen seen = seen(service);
         Duration timeout = loop.timings().serviceCall();
         long sentNs = loop.nowNs();
-        long sentAwakeNs = loop.awakeNs();
         return network.call(server.get().address(), new ServiceMessages.ProbeUploader(), timeout)
                 .handle((pulse, error) -> {
                     if (error == null) {
-                        seen.usualProbeNs += (loop.awakeNs() - sentAwakeNs - seen.usualProbeNs) / PROBE_MEMORY;
                         seen.stalled = pulse.stalled();
                         seen.heardNs = loop.awakeNs();
                         seen.refused = false;

@@ -33,8 +33,8 @@ public final class ServiceLink {
 
     private static final Duration OVERLOADED_AFTER = Duration.ofSeconds(2);
 
-    /** Soon enough to come before the writer leaves the backend. */
-    private static final Duration LATE_FOR = Duration.ofMillis(250);
+    /** For how long after a verdict the shards that leave do so without a lead-in. */
+    private static final Duration OVERTAKEN_FOR = Duration.ofMillis(500);
 
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
@@ -49,6 +49,7 @@ public final class ServiceLink {
     private final Network network;
     private final Placement.Holder holder;
     private final ServiceHealth health;
+    private final UploadWaits waits;
     private final long sender;
     private final Set<ObjectAppender> appenders = new LinkedHashSet<>();
     private final LinkedHashSet<ObjectAppender> ready = new LinkedHashSet<>();
@@ -65,7 +66,7 @@ public final class ServiceLink {
     private int backoffMs = MIN_BACKOFF_MS;
     private long refusedAtNs;
     private long keptUpAtNs;
-    private long timelyAtNs;
+    private long overtakenNs;
 
     private long lastWaitNs;
     private boolean backingOff;
@@ -76,7 +77,8 @@ public final class ServiceLink {
         this.sender = loop.random().nextLong();
         this.refusedAtNs = loop.nowNs() - PUSHED_BACK_FOR.toNanos();
         this.keptUpAtNs = loop.nowNs();
-        this.timelyAtNs = loop.awakeNs();
+        this.overtakenNs = loop.nowNs() - OVERTAKEN_FOR.toNanos();
+        this.waits = new UploadWaits(loop);
         this.loop = loop;
         this.network = network;
         this.holder = holder;
@@ -108,12 +110,21 @@ public final class ServiceLink {
         return inFlightBytes >= windowBytes || !loop.hasElapsed(refusedAtNs, PUSHED_BACK_FOR);
     }
 
-    /**
-     * Whether that has lasted while the service went on confirming, or it confirms late and is short of time itself. An outage of the
-     * store does not count.
-     */
+    /** Whether that has lasted while the service went on confirming. An outage of the store does not count. */
     public boolean isOverloaded() {
-        return loop.hasElapsed(keptUpAtNs, OVERLOADED_AFTER) || loop.hasBeenAwake(timelyAtNs, LATE_FOR);
+        return loop.hasElapsed(keptUpAtNs, OVERLOADED_AFTER);
+    }
+
+    UploadWaits waits() {
+        return waits;
+    }
+
+    void noteOvertaken() {
+        overtakenNs = loop.nowNs();
+    }
+
+    boolean isOvertaken() {
+        return !loop.hasElapsed(overtakenNs, OVERTAKEN_FOR);
     }
 
     /** Whether nothing uses the link, and nothing that it has learned still matters. */
@@ -182,11 +193,6 @@ public final class ServiceLink {
         if (!confirms || !isPushedBack()) {
             keptUpAtNs = loop.nowNs();
         }
-        boolean isLate =
-                inFlightBytes > 0 && lastWaitNs >= loop.timings().slowAppend().toNanos();
-        if (!confirms || !isLate || !health.isShortOfTime(holder)) {
-            timelyAtNs = loop.awakeNs();
-        }
         health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
         if (!health.answers(holder)) {
             abortCalls();
@@ -233,6 +239,7 @@ public final class ServiceLink {
         closed = new ArrayList<>();
         int charge = bytes;
         long sentNs = loop.nowNs();
+        long sentAwakeNs = waits.sent();
         inFlightBytes += charge;
         loop.when(
                 network.call(
@@ -240,11 +247,13 @@ public final class ServiceLink {
                 progress -> {
                     backoffMs = MIN_BACKOFF_MS;
                     lastWaitNs = loop.nowNs() - sentNs;
+                    waits.answered(sentAwakeNs, progress.durable().length > 0);
                     apply(sent, sentNs, progress);
                     windowBytes = Math.clamp(progress.windowBytes(), 1, MAX_IN_FLIGHT_BYTES);
                     finish(sent, charge);
                 },
                 failure -> {
+                    waits.answered(sentAwakeNs, false);
                     over |= failure.kind() == Failure.Kind.SEALED;
                     if (failure.kind() == Failure.Kind.OVERLOADED) {
                         windowBytes = Math.clamp(inFlightBytes - charge, 1, windowBytes);

@@ -16,8 +16,10 @@ import java.util.List;
 public record Uploaders(List<Registry.Server> line, int active, boolean isNear) {
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-    /** The backend must have a service. */
-    public static Uploaders of(Registry registry, String zone) {
+    /** The backend must have a service. The bytes are those of all writers. */
+    public static Uploaders of(Registry registry, String zone, double bytesPerS) {
+        List<String> writers = registry.writersZones();
+        double share = (double) Collections.frequency(writers, zone) / Math.max(1, writers.size());
         List<Registry.Server> all = registry.servers();
         List<Registry.Server> near = all.stream()
                 .filter(server -> server.zone().equals(zone) && !server.isRetiring())
@@ -28,11 +30,11 @@ public record Uploaders(List<Registry.Server> line, int active, boolean isNear) 
                 ? new Uploaders(
                         all,
                         PutPace.uploadersOfAll(
-                                all.size(), registry.writersZones().size()),
+all.size(), bytesPerS, registry.isThrifty()),
                         false)
                 : new Uploaders(
                         near,
-                        PutPace.uploadersOfZone(near.size(), Collections.frequency(registry.writersZones(), zone)),
+                        PutPace.uploadersOfZone(near.size(), share * bytesPerS, registry.isThrifty()),
                         true);
     }
 

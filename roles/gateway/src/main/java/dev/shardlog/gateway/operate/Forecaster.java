@@ -126,7 +126,7 @@ final class Forecaster {
         List<Member> services = up(Role.OBJECT_LOG)
                 .filter(service -> service.backend().equals(backend))
                 .toList();
-        int uploaders = uploadersAmong(services);
+        int uploaders = uploadersAmong(services, bytesPerS);
         double putsPerS = uploaders
                 * services.stream()
                         .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
@@ -150,13 +150,15 @@ final class Forecaster {
                 .plus(transfer(bytesPerS * unserved, Economy.compresses(state, true)));
     }
 
-    private int uploadersAmong(List<Member> services) {
+    private int uploadersAmong(List<Member> services, double bytesPerS) {
         Set<String> zones = zonesOf(services.stream());
+        boolean isThrifty = Economy.isThrifty(state);
+        double eachWriter = bytesPerS / Math.max(1, up(Role.WRITER).count());
         return zones.size() < 2
-                ? PutPace.uploadersOfAll(services.size(), (int) up(Role.WRITER).count())
+                ? PutPace.uploadersOfAll(services.size(), bytesPerS, isThrifty)
                 : zones.stream()
                         .mapToInt(zone -> PutPace.uploadersOfZone(
-                                countIn(zone, services.stream()), countIn(zone, up(Role.WRITER))))
+                                countIn(zone, services.stream()), eachWriter * countIn(zone, up(Role.WRITER)), isThrifty))
                         .sum();
     }
 

@@ -250,6 +250,7 @@ public final class SegmentPolicy {
     private boolean isUrgent(OwnedShard owned, ShardLog log) {
         return owned.progress.stalled().compareTo(loop.timings().coldPath()) >= 0
                 || log.current().isFailing()
+                || log.current().isOvertaken()
                 || !isTrusted(log.segment().backend());
     }
 

@@ -55,7 +55,11 @@ public final class StallTimer {
         }
         boolean isSame = segment != null && segment.equals(sampled);
         if (!isSame) {
+            Sample oldest = unconfirmed.peekFirst();
             unconfirmed.clear();
+            if (oldest != null && segment != null && sampled != null && sampled.isOvertaken() && backend.equals(awaited)) {
+                unconfirmed.add(new Sample(segment.durableLength() + 1, oldest.atNs()));
+            }
         }
         awaited = backend;
         sampled = segment;
@@ -82,7 +86,10 @@ public final class StallTimer {
         return Duration.ofNanos(nowNs - stalledSinceNs);
     }
 
-    /** For how long the open segment's oldest unconfirmed block has been with it. */
+    /**
+     * For how long the open segment's oldest unconfirmed block has been with it. Its wait at an overtaken server before
+     * counts too, so that trying another does not keep a shard on a slow backend for longer.
+     */
     Duration oldestWait() {
         return Duration.ofNanos(
                 unconfirmed.isEmpty() ? 0 : nowNs - unconfirmed.getFirst().atNs());

@@ -1,0 +1,99 @@
+package dev.shardlog.objectlog.client;
+
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/** How long one service keeps this node's uploads waiting. Times are those of {@link Loop#awakeNs}. */
+final class UploadWaits {
+    /** About how long the recent and the usual wait remember, while uploads are frequent. */
+    private static final long RECENT_NS = Duration.ofSeconds(1).toNanos();
+
+    private static final long USUAL_NS = Duration.ofSeconds(5).toNanos();
+
+    /** While they are rare, both cover about so many. */
+    private static final int LEAST_SAMPLES = 6;
+
+    private static final Duration STALE_AFTER = Duration.ofMinutes(2);
+
+    private final Loop loop;
+
+    /** When each unanswered upload was sent, oldest first. */
+    private final ArrayDeque<Long> sentNs = new ArrayDeque<>();
+
+    private int samples;
+    private long usualNs;
+    private long recentNs;
+    private long lastNs;
+    private long confirmedNs = Long.MIN_VALUE;
+
+    UploadWaits(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns what {@link #answered} needs. */
+    long sent() {
+        sentNs.addLast(loop.awakeNs());
+        return sentNs.getLast();
+    }
+
+    /** @param isConfirmed whether the answer needed the store, and so says how quick that is */
+    void answered(long sentAtNs, boolean isConfirmed) {
+        sentNs.removeFirstOccurrence(sentAtNs);
+        if (isConfirmed) {
+            long nowNs = loop.awakeNs();
+            lastNs = nowNs - sentAtNs;
+            samples = isStale() ? 1 : Math.min(LEAST_SAMPLES, samples + 1);
+            recentNs = blended(recentNs, RECENT_NS);
+            usualNs = blended(usualNs, USUAL_NS);
+            confirmedNs = nowNs;
+        }
+    }
+
+    private long blended(long meanNs, long memoryNs) {
+        double weight = samples < LEAST_SAMPLES ? 1 : (double) (loop.awakeNs() - confirmedNs) / memoryNs;
+        return meanNs + (long) (Math.min(1.0 / samples, weight) * (lastNs - meanNs));
+    }
+
+    /** Drops what its answers have shown so far. */
+    void forget() {
+        confirmedNs = Long.MIN_VALUE;
+    }
+
+    boolean isIdle() {
+        return sentNs.isEmpty();
+    }
+
+    long oldestNs() {
+        return isIdle() ? 0 : loop.awakeNs() - sentNs.getFirst();
+    }
+
+    /** What its uploads have taken over the last seconds. This and the next two are zero if nothing is known. */
+    long usualNs() {
+        return isStale() ? 0 : usualNs;
+    }
+
+    /** What its uploads take now, leaving out one that is unlucky. */
+    long steadyNs() {
+        return isStale() ? 0 : Math.min(recentNs, lastNs);
+    }
+
+    /** What an upload that is sent now would take, leaving out one that is lucky. */
+    long expectedNs() {
+        return Math.max(oldestNs(), isStale() ? 0 : Math.max(recentNs, lastNs));
+    }
+
+    /** Whether it has confirmed enough uploads to rule out luck, the last one within this time. */
+    boolean isKnown(Duration within) {
+        return !isStale() && samples == LEAST_SAMPLES && !loop.hasBeenAwake(confirmedNs, within);
+    }
+
+    /** Whether it has confirmed an upload that was sent after the oldest one for which the other still waits. */
+    boolean hasOvertaken(UploadWaits other) {
+        return !isStale() && !other.isIdle() && confirmedNs - lastNs > other.sentNs.getFirst();
+    }
+
+    private boolean isStale() {
+        return confirmedNs < loop.awakeNs() - STALE_AFTER.toNanos();
+    }
+}
