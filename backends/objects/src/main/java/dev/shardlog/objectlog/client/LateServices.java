@@ -55,7 +55,8 @@ public final class LateServices {
         this.restsUntilNs = loop.nowNs();
         this.health = new PeerHealth<>(
                 loop,
-                new PeerHealth.Policy(loop.timings().lateService(), 1, Duration.ZERO, FIRST_PROBATION, LONGEST_PROBATION));
+                new PeerHealth.Policy(
+                        loop.timings().lateService(), 1, Duration.ZERO, FIRST_PROBATION, LONGEST_PROBATION));
     }
 
     /** The service that takes this one's shards now. An heir that is no longer among the {@code usable} takes none. */
@@ -101,7 +102,8 @@ public final class LateServices {
 
     /** In groups, the best first. A service that has been left is a rival only of the one that has its shards. */
     private List<List<Server>> rivalsOf(Server service, List<Server> usable, List<Server> near) {
-        List<Server> far = usable.stream().filter(other -> !near.contains(other)).toList();
+        List<Server> far =
+                usable.stream().filter(other -> !near.contains(other)).toList();
         return Stream.of(usable.stream().filter(near::contains).toList(), far)
                 .flatMap(group -> Stream.of(
                         group.stream().filter(other -> !heirs.containsKey(other.name())),

@@ -27,15 +27,9 @@ public record Uploaders(List<Registry.Server> line, int active, boolean isNear) 
         return near.isEmpty()
                         || all.stream().allMatch(server -> server.zone().equals(zone))
                         || !registry.isSelfSufficient(zone)
-                ? new Uploaders(
-                        all,
-                        PutPace.uploadersOfAll(
-all.size(), bytesPerS, registry.isThrifty()),
-                        false)
+                ? new Uploaders(all, PutPace.uploadersOfAll(all.size(), bytesPerS, registry.isThrifty()), false)
                 : new Uploaders(
-                        near,
-                        PutPace.uploadersOfZone(near.size(), share * bytesPerS, registry.isThrifty()),
-                        true);
+                        near, PutPace.uploadersOfZone(near.size(), share * bytesPerS, registry.isThrifty()), true);
     }
 
     public Uploaders withNoneStandingBy() {

@@ -158,7 +158,9 @@ final class Forecaster {
                 ? PutPace.uploadersOfAll(services.size(), bytesPerS, isThrifty)
                 : zones.stream()
                         .mapToInt(zone -> PutPace.uploadersOfZone(
-                                countIn(zone, services.stream()), eachWriter * countIn(zone, up(Role.WRITER)), isThrifty))
+                                countIn(zone, services.stream()),
+                                eachWriter * countIn(zone, up(Role.WRITER)),
+                                isThrifty))
                         .sum();
     }
 

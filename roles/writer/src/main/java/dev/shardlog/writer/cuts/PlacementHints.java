@@ -61,7 +61,10 @@ public final class PlacementHints {
             for (Placement rival : backend.compareServers()) {
                 SegmentId spare = log.newSegmentId();
                 loop.detach(Probe.run(
-                        loop, backend.loglet(spare, rival), spare, loop.timings().backendSilence()));
+                        loop,
+                        backend.loglet(spare, rival),
+                        spare,
+                        loop.timings().backendSilence()));
             }
         });
     }
@@ -71,7 +74,10 @@ public final class PlacementHints {
                 .mapToLong(shard -> shard.number < bytes.length ? bytes[shard.number] : 0)
                 .summaryStatistics();
         double bytesPerS = load.endPeriod(own, bytes.length);
-        metadata.state().backends().keySet().forEach(name -> backends.apply(name).expect(bytesPerS));
+        metadata.state()
+                .backends()
+                .keySet()
+                .forEach(name -> backends.apply(name).expect(bytesPerS));
         bytes = new long[metadata.state().shards().size()];
     }
 }

@@ -57,7 +57,11 @@ public final class StallTimer {
         if (!isSame) {
             Sample oldest = unconfirmed.peekFirst();
             unconfirmed.clear();
-            if (oldest != null && segment != null && sampled != null && sampled.isOvertaken() && backend.equals(awaited)) {
+            if (oldest != null
+                    && segment != null
+                    && sampled != null
+                    && sampled.isOvertaken()
+                    && backend.equals(awaited)) {
                 unconfirmed.add(new Sample(segment.durableLength() + 1, oldest.atNs()));
             }
         }

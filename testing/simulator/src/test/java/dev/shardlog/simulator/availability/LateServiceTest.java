@@ -47,7 +47,10 @@ class LateServiceTest {
         holdPuts(LATE);
         assertThat(longestWaitFor(1000)).isLessThan(ofMillis(500));
         assertThat(longestWaitFor(25_000)).isLessThan(ofMillis(300));
-        assertThat(holders()).doesNotContain(LATE).filteredOn(ITS_ZONE::contains).hasSize(3);
+        assertThat(holders())
+                .doesNotContain(LATE)
+                .filteredOn(ITS_ZONE::contains)
+                .hasSize(3);
 
         isFaulty = false;
         scene.until("the return", () -> holders().equals(before));
@@ -94,7 +97,8 @@ class LateServiceTest {
         scene.until("the move", () -> !holders().contains(LATE));
         SimBucket.Rule brownout = scene.cluster.bucket().hold(call -> call.verb() == SimBucket.Verb.PUT);
         assertThat(longestWaitFor(3000)).isLessThan(ofMillis(900));
-        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.backend().equals(BROKERS));
+        assertThat(scene.cluster.state().shards())
+                .allMatch(shard -> shard.backend().equals(BROKERS));
         brownout.lift();
     }
 
