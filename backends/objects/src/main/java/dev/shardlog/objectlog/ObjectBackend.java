@@ -313,6 +313,7 @@ public final class ObjectBackend implements Backend {
             if (link.isSpent()) {
                 links.remove(holder);
                 health.forget(holder);
+                late.forget(holder);
             } else {
                 link.tick();
                 if (link.isOverloaded()) {

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.client;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Server;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.PeerHealth;
@@ -41,10 +42,10 @@ public final class LateServices {
 
     private final Loop loop;
     private final Function<Server, ServiceLink> links;
-    private final PeerHealth<String> health;
+    private final PeerHealth<Server> health;
 
-    /** By the name of each service that has been left. No service is its own heir, however far they are followed. */
-    private final Map<String, Server> heirs = new HashMap<>();
+    /** By each run of a service that has been left. No service is its own heir, however far they are followed. */
+    private final Map<Server, Server> heirs = new HashMap<>();
 
     private long leftNs;
     private long restsUntilNs;
@@ -61,12 +62,22 @@ public final class LateServices {
 
     /** The service that takes this one's shards now. An heir that is no longer among the {@code usable} takes none. */
     public Server takerFor(Server service, List<Server> usable) {
-        Server heir = heirs.get(service.name());
+        Server heir = heirs.get(service);
         return heir != null && usable.contains(heir) ? takerFor(heir, usable) : service;
     }
 
     public boolean isEmpty() {
         return heirs.isEmpty();
+    }
+
+    /** Forgets a run that is over. */
+    public void forget(Placement.Holder run) {
+        for (Server left : List.copyOf(heirs.keySet())) {
+            if (left.holder().equals(run)) {
+                heirs.remove(left);
+                health.forget(left);
+            }
+        }
     }
 
     /** Gives every service its own shards again. */
@@ -84,10 +95,10 @@ public final class LateServices {
         heirs.values().retainAll(usable);
         List<Server> trials = new ArrayList<>();
         for (Server service : usable) {
-            Server heir = heirs.get(service.name());
+            Server heir = heirs.get(service);
             if (heir == null && isDoubtful(links.apply(service))) {
                 judge(service, rivalsOf(service, usable, near), trials);
-            } else if (heir != null && health.trusts(service.name())) {
+            } else if (heir != null && health.trusts(service)) {
                 tryAgain(service, heir, trials);
             }
         }
@@ -106,7 +117,7 @@ public final class LateServices {
                 usable.stream().filter(other -> !near.contains(other)).toList();
         return Stream.of(usable.stream().filter(near::contains).toList(), far)
                 .flatMap(group -> Stream.of(
-                        group.stream().filter(other -> !heirs.containsKey(other.name())),
+                        group.stream().filter(other -> !heirs.containsKey(other)),
                         group.stream().filter(other -> takerFor(other, usable).equals(service))))
                 .map(group -> group.filter(other -> !other.equals(service)).toList())
                 .filter(group -> !group.isEmpty())
@@ -173,29 +184,30 @@ public final class LateServices {
                 Duration.ofNanos(Math.max(own.oldestNs(), own.steadyNs())).toMillis(),
                 heir.name(),
                 Duration.ofNanos(waitsOf(heir).expectedNs()).toMillis());
-        if (heirs.remove(heir.name()) == null) {
-            heirs.put(service.name(), heir);
+        if (heirs.remove(heir) == null) {
+            heirs.put(service, heir);
             suspend(service);
         }
         links.apply(service).noteOvertaken();
         leftNs = loop.nowNs();
     }
 
-    /** It must pass several trials in a row. On a store that is slow for all, it passes only if it is far quicker than its heir. */
+    /** It must be quick over several trials, and late in none. On a store that is slow for all, it passes only if it is far quicker than its heir. */
     private void tryAgain(Server service, Server heir, List<Server> trials) {
         UploadWaits waits = waitsOf(service);
-        if (waits.expectedNs() > Math.max(quickNs(), waitsOf(heir).usualNs() * 2 / 3)) {
+        long mostNs = Math.max(quickNs(), waitsOf(heir).usualNs() * 2 / 3);
+        if (waits.expectedNs() > mostNs + leadNs() || (waits.isKnown(TRIAL_GAP) && waits.usualNs() > mostNs)) {
             suspend(service);
         } else if (waits.isKnown(TRIAL_GAP)) {
             LOG.info("{} is quick again; shards return to it", service.name());
-            heirs.remove(service.name());
+            heirs.remove(service);
         } else if (waits.isIdle()) {
             trials.add(service);
         }
     }
 
     private void suspend(Server service) {
-        health.suspect(service.name(), "is late");
+        health.suspect(service, "is late");
         loop.schedule(FIRST_PROBATION, waitsOf(service)::forget);
     }
 

@@ -24,7 +24,7 @@ class LateServiceTest {
     private static final String LATE = "object-log-1";
     private static final List<String> ITS_ZONE = List.of(LATE, "object-log-4", "object-log-7");
 
-    private final Scene scene = new Scene(1, new SimCluster.Shape(9, 3, 1, 3, 3, 9), OBJECTS, 3);
+    private final Scene scene = new Scene(1, new SimCluster.Shape(18, 3, 1, 3, 3, 9), OBJECTS, 3);
     private final SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, ofMillis(50));
     private boolean isFaulty = true;
 
@@ -50,7 +50,7 @@ class LateServiceTest {
         assertThat(holders())
                 .doesNotContain(LATE)
                 .filteredOn(ITS_ZONE::contains)
-                .hasSize(3);
+                .hasSize(6);
 
         isFaulty = false;
         scene.until("the return", () -> holders().equals(before));
