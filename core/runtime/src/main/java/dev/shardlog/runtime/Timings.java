@@ -162,9 +162,9 @@ public record Timings(double scale) {
         return millis(800);
     }
 
-    /** The median wait from which a writer that is far slower than the others gives up shards. */
+    /** By how much, at least, a writer's median wait must pass the others' before it gives up shards. */
     public Duration laggingWrite() {
-        return millis(150);
+        return millis(100);
     }
 
     /** How long a takeover may take before it announces its first segment, so as to overlap its seal and its commit. */

@@ -179,7 +179,7 @@ final class Fitness {
         }
         List<Handover.Writer> writers = writers();
         Handover handover = new Handover(outlook(), timings, writers, appends);
-        Set<String> lagging = laggards.judge(writers, feed.state().backends().keySet());
+        Map<String, Laggards.Relief> lagging = laggards.judge(writers, feed.state().backends().keySet(), dials::usualNs);
         List<MemberCommand.Assign.Move> urgent = handover.moves(this::isStuck);
         List<MemberCommand.Assign.Move> moves =
                 urgent.isEmpty() && !moving ? handover.relief(lagging, laggards::isSlow) : urgent;
@@ -189,13 +189,14 @@ final class Fitness {
         for (Handover.Writer writer : writers) {
             if (writer.undialable()
                     || losses.containsKey(writer.name())
+                    || laggards.isStarved(writer.name())
                     || handover.missedBy(writer).stream().anyMatch(backend -> handover.isCutOff(writer, backend))) {
                 health.suspect(writer.name(), "it cannot write");
             } else {
                 health.answered(writer.name());
             }
         }
-        losses.keySet().forEach(urgent.isEmpty() ? slowStart::lagged : slowStart::lostShards);
+        losses.keySet().forEach(urgent.isEmpty() ? this::noteLagged : slowStart::lostShards);
         if (!moves.isEmpty() && !moving) {
             writers.stream()
                     .filter(writer ->
@@ -210,6 +211,11 @@ final class Fitness {
             moving = true;
             loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
         }
+    }
+
+    private void noteLagged(String writer) {
+        laggards.relieved(writer);
+        slowStart.lagged(writer);
     }
 
     private TakeoverOutlook outlook() {

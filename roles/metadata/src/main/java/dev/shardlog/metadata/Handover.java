@@ -138,18 +138,18 @@ final class Handover {
                         : Stream.empty());
     }
 
-    /** Heirs for half of the shards of each of these {@link Laggards}. None is urgent, so only a quick takeover will do. */
-    List<Move> relief(Set<String> laggards, Predicate<String> isSlow) {
+    /** Heirs for the shards that leave these {@link Laggards}. None is urgent, so only a quick takeover will do. */
+    List<Move> relief(Map<String, Laggards.Relief> laggards, Predicate<String> isSlow) {
         Set<Integer> leaving = new TreeSet<>();
-        for (String laggard : laggards) {
+        laggards.forEach((laggard, relief) -> {
             List<Shard> own = state.shards().stream()
                     .filter(shard -> shard.owner().equals(laggard))
                     .toList();
             own.stream()
                     .filter(shard -> shard.settledOn(shard.target()))
-                    .limit(own.size() / 2)
+                    .limit(relief == Laggards.Relief.ALL ? own.size() : Math.ceilDiv(own.size(), 2))
                     .forEach(shard -> leaving.add(shard.number()));
-        }
+        });
         return leaving.isEmpty()
                 ? List.of()
                 : deal(shard -> writers.stream()

@@ -23,6 +23,9 @@ final class NodeProbes {
     /** Only a writer's silence keeps writes waiting, so the other roles are called this many times less often. */
     private static final int UNHURRIED = 10;
 
+    /** About how many knocks the usual time covers. */
+    private static final int MEMORY = 8;
+
     private static final class Dial {
         final long incarnation;
         long knockedNs;
@@ -30,6 +33,7 @@ final class NodeProbes {
         boolean waiting;
         boolean everAnswered;
         long unansweredNs;
+        long usualNs;
         int refusals;
         boolean everRecovered;
         long recoveredNs;
@@ -94,6 +98,12 @@ final class NodeProbes {
                 : Optional.empty();
     }
 
+    /** What the node's last knocks took on average. */
+    long usualNs(String node) {
+        Dial dial = dials.get(node);
+        return dial == null ? 0 : dial.usualNs;
+    }
+
     boolean wasEverAnswered(Member node) {
         return dialOf(node).everAnswered;
     }
@@ -116,7 +126,7 @@ final class NodeProbes {
         dial.knocked = true;
         dial.knockedNs = startNs;
         dial.waiting = true;
-        loop.when(LinkProbe.at(network, node.address(), timings.metadataCall()), done -> answered(dial), failure -> {
+        loop.when(LinkProbe.at(network, node.address(), timings.metadataCall()), done -> answered(dial, startNs), failure -> {
             if (startNs == dial.knockedNs && beating) {
                 dial.refusals++;
                 dial.failure = failure.getMessage();
@@ -124,7 +134,9 @@ final class NodeProbes {
         });
     }
 
-    private void answered(Dial dial) {
+    private void answered(Dial dial, long startNs) {
+        long tookNs = Math.min(loop.nowNs() - startNs, timings.linkSilence().toNanos());
+        dial.usualNs += (tookNs - dial.usualNs) / MEMORY;
         if (dial.refusals >= REFUSALS
                 || dial.unansweredNs >= timings.linkSilence().toNanos()) {
             dial.everRecovered = true;

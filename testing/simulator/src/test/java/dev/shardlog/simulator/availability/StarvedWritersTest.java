@@ -1,6 +1,7 @@
 package dev.shardlog.simulator.availability;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +32,11 @@ class StarvedWritersTest {
     private SteadyWrites writes;
 
     private void start(int seed, int writers) {
-        scene = new Scene(seed, new SimCluster.Shape(SHARE * writers, 3, 1, writers, 3, 1), BROKERS, 3);
+        start(seed, writers, BROKERS);
+    }
+
+    private void start(int seed, int writers, String backend) {
+        scene = new Scene(seed, new SimCluster.Shape(SHARE * writers, 3, 1, writers, 3, 1), backend, 3);
         scene.world.wires().skipEncoding();
         writes = new SteadyWrites(scene.cluster, scene.clients, ofMillis(500));
         scene.runMillis(6000);
@@ -116,6 +121,34 @@ class StarvedWritersTest {
         }
         assertThat(slowSeconds).as("seconds with slow writes, of 100").isLessThan(20);
         assertThat(takeovers() - before).isLessThan(2 * SHARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void oneWhoseMachineIsSlowKeepsNoShardUntilThatIsOver(String backend) {
+        start(1, 4, backend);
+        scene.world
+                .wires()
+                .setExtraDelay(message ->
+                        message.from().equals("writer-1") || message.to().equals("writer-1")
+                                ? ofMillis(60)
+                                : Duration.ZERO);
+        scene.runMillis(12_000);
+        assertThat(held("writer-1")).isZero();
+        int before = takeovers();
+        scene.runMillis(60_000);
+        assertThat(takeovers()).isEqualTo(before);
+
+        scene.world.wires().setExtraDelay(message -> Duration.ZERO);
+        scene.until("its share", () -> held("writer-1") == SHARE);
+    }
+
+    @Test
+    void aQuickSecondNowAndThenDoesNotSaveIt() {
+        start(1, 4);
+        delayAppends(writer -> writer.equals("writer-1") && scene.world.nowNs() / 1_000_000_000 % 4 != 0);
+        scene.runMillis(15_000);
+        assertThat(held("writer-1")).isLessThan(SHARE);
     }
 
     @ParameterizedTest
