@@ -179,7 +179,8 @@ final class Fitness {
         }
         List<Handover.Writer> writers = writers();
         Handover handover = new Handover(outlook(), timings, writers, appends);
-        Map<String, Laggards.Relief> lagging = laggards.judge(writers, feed.state().backends().keySet(), dials::usualNs);
+        Map<String, Laggards.Relief> lagging =
+                laggards.judge(writers, feed.state().backends().keySet(), dials::usualNs);
         List<MemberCommand.Assign.Move> urgent = handover.moves(this::isStuck);
         List<MemberCommand.Assign.Move> moves =
                 urgent.isEmpty() && !moving ? handover.relief(lagging, laggards::isSlow) : urgent;

@@ -65,8 +65,10 @@ final class Laggards {
     }
 
     /** Call once a tick. Returns those that should give up shards, until they have been {@link #relieved}. */
-    Map<String, Relief> judge(List<Handover.Writer> writers, Collection<String> backends, ToLongFunction<String> knockNs) {
-        long passedNs = Math.min(loop.awakeNs() - judgedNs, loop.timings().knockGap().toNanos());
+    Map<String, Relief> judge(
+            List<Handover.Writer> writers, Collection<String> backends, ToLongFunction<String> knockNs) {
+        long passedNs =
+                Math.min(loop.awakeNs() - judgedNs, loop.timings().knockGap().toNanos());
         judgedNs = loop.awakeNs();
         Set<String> slow = backends.stream()
                 .flatMap(backend -> slowOn(backend, writers, knockNs).stream())

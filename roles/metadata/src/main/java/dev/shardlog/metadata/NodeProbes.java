@@ -126,12 +126,15 @@ final class NodeProbes {
         dial.knocked = true;
         dial.knockedNs = startNs;
         dial.waiting = true;
-        loop.when(LinkProbe.at(network, node.address(), timings.metadataCall()), done -> answered(dial, startNs), failure -> {
-            if (startNs == dial.knockedNs && beating) {
-                dial.refusals++;
-                dial.failure = failure.getMessage();
-            }
-        });
+        loop.when(
+                LinkProbe.at(network, node.address(), timings.metadataCall()),
+                done -> answered(dial, startNs),
+                failure -> {
+                    if (startNs == dial.knockedNs && beating) {
+                        dial.refusals++;
+                        dial.failure = failure.getMessage();
+                    }
+                });
     }
 
     private void answered(Dial dial, long startNs) {
