@@ -47,7 +47,7 @@ final class Laggards {
 
     private static final class Count {
         long slowNs;
-        boolean wasRelieved;
+        int reliefs;
     }
 
     private final Loop loop;
@@ -77,8 +77,9 @@ final class Laggards {
         Map<String, Relief> due = new TreeMap<>();
         counts.forEach((writer, count) -> {
             count.slowNs = Math.min(PATIENCE_NS, count.slowNs + (slow.contains(writer) ? passedNs : -passedNs));
-            if (count.slowNs >= PATIENCE_NS) {
-                due.put(writer, count.wasRelieved ? Relief.ALL : Relief.HALF);
+            // A shard that could not leave with the rest follows as soon as it can.
+            if (count.slowNs >= PATIENCE_NS || count.reliefs > 1) {
+                due.put(writer, count.reliefs > 0 ? Relief.ALL : Relief.HALF);
             }
         });
         counts.values().removeIf(count -> count.slowNs <= 0);
@@ -93,7 +94,7 @@ final class Laggards {
     void relieved(String writer) {
         Count count = counts.computeIfAbsent(writer, _ -> new Count());
         count.slowNs = RELIEVED_NS;
-        count.wasRelieved = true;
+        count.reliefs++;
         starved.add(writer);
     }
 
