@@ -200,7 +200,7 @@ public record Timings(double scale) {
         return millis(3000);
     }
 
-    /** The longest that a shard warms its destination before a planned cut. */
+    /** The longest that a shard warms its destination before a planned cut. One that proves cold gets twice as long. */
     public Duration leadIn() {
         return millis(800);
     }
