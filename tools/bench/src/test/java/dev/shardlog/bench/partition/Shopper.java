@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.partition.Costs.Used;
 import dev.shardlog.bench.scenario.SearchKind;
+import dev.shardlog.documents.writes.TokenTable;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.search.Finder;
+import dev.shardlog.index.sources.Packing;
 import dev.shardlog.query.FirstRound;
+import dev.shardlog.query.hits.PackedSource;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
@@ -20,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import org.apache.lucene.util.ArrayUtil;
 
 /** One thread's searches of a copy. */
 final class Shopper {
@@ -49,6 +53,8 @@ final class Shopper {
     private final SplittableRandom random;
     private final SearchMemory memory = new SearchMemory(1 << 30);
     private final Queue<Surveyed> waiting = new ArrayDeque<>();
+    private long[] tables = {};
+    private Packing packing = new Packing(new PackedSource.Wanted(tables, true));
 
     Shopper(SteadyCopy copy, Catalog catalog, Finder finder, int partitions, Costs costs, long seed) {
         this.copy = copy;
@@ -67,8 +73,7 @@ final class Shopper {
             Statistics statistics = null;
             if (FirstRound.isDrafted(search)) {
                 try (View view = copy.store.acquire()) {
-                    IndexerMessages.Parts found =
-                            finder.draft(List.of(view), search, new Budget(reserved, ANSWER_BYTES));
+                    IndexerMessages.Parts found = finder.draft(List.of(view), search, budgetIn(reserved));
                     if (!found.parts().isEmpty()) {
                         count(kind, start.untilNow());
                         return;
@@ -82,9 +87,22 @@ final class Shopper {
             }
             waiting.add(new Surveyed(kind, search, statistics, start.untilNow()));
             if (waiting.size() > SEARCHES_BETWEEN_ROUNDS) {
-                finish(waiting.remove(), new Budget(reserved, ANSWER_BYTES));
+                finish(waiting.remove(), budgetIn(reserved));
             }
         }
+    }
+
+    /** As for a gateway that has learnt every table that an earlier search needed. */
+    private Budget budgetIn(SearchMemory.Reservation reserved) throws IOException {
+        byte[] lesson = packing.lesson();
+        if (lesson != null) {
+            tables = ArrayUtil.growExact(tables, tables.length + 1);
+            tables[tables.length - 1] = TokenTable.decode(lesson).id();
+        }
+        packing = new Packing(new PackedSource.Wanted(tables, true));
+        Budget budget = new Budget(reserved, ANSWER_BYTES);
+        budget.pack(packing);
+        return budget;
     }
 
     private void finish(Surveyed next, Budget budget) throws IOException {
