@@ -4,6 +4,7 @@ import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.matching.SearchedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,10 +91,11 @@ record CommonWord(TallyKey key, double share) {
      * cost as much as that.
      *
      * @param matches none of which has changed its terms
+     * @param scratch as long as the matches
      * @param empty gives counts for each facet, of so many documents
      */
     @Nullable
-    Tally tallyIn(SearchedSegment segment, TermRows built, long[] matches, IntFunction<Counts[]> empty)
+    Tally tallyIn(SearchedSegment segment, TermRows built, long[] matches, long[] scratch, IntFunction<Counts[]> empty)
             throws IOException {
         int maxDoc = segment.maxDoc();
         long likely = (long) (share * maxDoc);
@@ -106,13 +108,13 @@ record CommonWord(TallyKey key, double share) {
             return old;
         }
 
-        FixedBitSet having = documentsIn(segment);
-        int all = having.cardinality();
-        long[] docs = having.getBits();
-        for (int i = 0; i < docs.length; i++) {
+        int words = FixedBitSet.bits2words(maxDoc);
+        long[] docs = documentsIn(segment, scratch, words);
+        int all = countOf(docs, words);
+        for (int i = 0; i < words; i++) {
             docs[i] &= matches[i];
         }
-        int size = having.cardinality();
+        int size = countOf(docs, words);
         if (!isMostOf(size, all, segment)) {
             return old;
         }
@@ -122,7 +124,7 @@ record CommonWord(TallyKey key, double share) {
         }
         place.wasted = 0;
         place.narrower = 0;
-        Tally fresh = new Tally(built, docs, maxDoc, empty.apply(size));
+        Tally fresh = new Tally(built, Arrays.copyOf(docs, words), maxDoc, empty.apply(size));
         place.tally = fresh;
         segment.recount(key, place, fresh.bytes());
         return fresh;
@@ -141,18 +143,31 @@ record CommonWord(TallyKey key, double share) {
         return place.narrower == 0 || place.narrower >= NARROWER_TO_SHRINK ? gained + lost : 0;
     }
 
-    private FixedBitSet documentsIn(SearchedSegment segment) throws IOException {
-        FixedBitSet having = new FixedBitSet(segment.maxDoc());
+    private long[] documentsIn(SearchedSegment segment, long[] into, int words) throws IOException {
+        Arrays.fill(into, 0, words, 0);
         for (Term term : key.terms()) {
             switch (segment.postings(term).docs()) {
-                case DocSet.Marked(FixedBitSet bits, int _) -> having.or(bits);
+                case DocSet.Marked(FixedBitSet bits, int _) -> {
+                    long[] own = bits.getBits();
+                    for (int i = 0; i < words; i++) {
+                        into[i] |= own[i];
+                    }
+                }
                 case DocSet.Listed(int[] docs) -> {
                     for (int doc : docs) {
-                        having.set(doc);
+                        into[doc >> 6] |= 1L << doc;
                     }
                 }
             }
         }
-        return having;
+        return into;
+    }
+
+    private static int countOf(long[] docs, int words) {
+        int count = 0;
+        for (int i = 0; i < words; i++) {
+            count += Long.bitCount(docs[i]);
+        }
+        return count;
     }
 }

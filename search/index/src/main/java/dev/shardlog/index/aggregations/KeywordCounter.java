@@ -12,6 +12,24 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Counts one thread's share of some {@link KeywordFacets}: by tallies, then by rows, and what is left by the columns. */
 final class KeywordCounter {
+    /** A thread keeps no longer {@link Bits} between searches. */
+    private static final int MOST_KEPT_WORDS = 1 << 16;
+
+    private static final ThreadLocal<Bits> KEPT = ThreadLocal.withInitial(() -> new Bits(0));
+
+    /** For the segment in hand: its matches, those that are yet to be counted, and a spare. */
+    private static final class Bits {
+        final long[] matches;
+        final long[] left;
+        final long[] scratch;
+
+        Bits(int words) {
+            this.matches = new long[words];
+            this.left = new long[words];
+            this.scratch = new long[words];
+        }
+    }
+
     final Counts[] counts;
 
     private final KeywordFacets facets;
@@ -20,11 +38,10 @@ final class KeywordCounter {
     /** One for each facet, with the same counts. They serve the segments that have no rows of all the facets. */
     private final List<KeywordCounter> singles = new ArrayList<>();
 
-    /** Bits for the segment in hand: its matches, those that are yet to be counted, and a spare. */
-    private long[] matches = new long[0];
+    /** For the longest segment so far. */
+    private Bits bits = new Bits(0);
 
-    private long[] left = new long[0];
-    private long[] scratch = new long[0];
+    private int heldWords;
 
     KeywordCounter(KeywordFacets facets, List<CommonWord> words, Counts[] counts) {
         this.facets = facets;
@@ -80,7 +97,7 @@ final class KeywordCounter {
                 moveOut(window, docs, reader.unknown);
             }
             if (tallied) {
-                System.arraycopy(window.words(), 0, matches, run.base() / Long.SIZE, window.wordCount());
+                System.arraycopy(window.words(), 0, bits.matches, run.base() / Long.SIZE, window.wordCount());
             } else {
                 reader.count(window.docs(), window.size(), 1, counts);
             }
@@ -106,7 +123,7 @@ final class KeywordCounter {
     private static void moveOut(Window window, DocSet changed, IntArrayList into) {
         Window both = window.spare();
         switch (changed) {
-            case DocSet.Marked(FixedBitSet bits, int _) -> both.set(window).retain(bits);
+            case DocSet.Marked(FixedBitSet marked, int _) -> both.set(window).retain(marked);
             case DocSet.Listed(int[] docs) -> {
                 int from = DocSet.seek(docs, 0, docs.length, window.base());
                 both.set(docs, from, DocSet.seek(docs, from, docs.length, window.end()));
@@ -120,25 +137,29 @@ final class KeywordCounter {
 
     private void clearBits(int maxDoc) {
         int length = FixedBitSet.bits2words(maxDoc);
-        if (matches.length < length) {
-            facets.aggregator.budget.hold(3L * Long.BYTES * (length - matches.length));
-            matches = new long[length];
-            left = new long[length];
-            scratch = new long[length];
-        } else {
-            Arrays.fill(matches, 0, length, 0);
+        if (heldWords < length) {
+            facets.aggregator.budget.hold(3L * Long.BYTES * (length - heldWords));
+            heldWords = length;
+            bits = KEPT.get();
         }
+        if (bits.matches.length < length) {
+            bits = new Bits(length);
+            if (length <= MOST_KEPT_WORDS) {
+                KEPT.set(bits);
+            }
+        }
+        Arrays.fill(bits.matches, 0, length, 0);
     }
 
     private void countBits(SearchedSegment segment, RowReader reader) throws IOException {
         int maxDoc = segment.maxDoc();
-        System.arraycopy(matches, 0, left, 0, FixedBitSet.bits2words(maxDoc));
+        System.arraycopy(bits.matches, 0, bits.left, 0, FixedBitSet.bits2words(maxDoc));
         for (CommonWord word : words) {
-            Tally tally = word.tallyIn(segment, reader.rows, matches, facets::newCounts);
+            Tally tally = word.tallyIn(segment, reader.rows, bits.matches, bits.scratch, facets::newCounts);
             if (tally != null) {
-                tally.take(left, scratch, maxDoc, reader, counts);
+                tally.take(bits.left, bits.scratch, maxDoc, reader, counts);
             }
         }
-        reader.count(left, maxDoc, 1, counts);
+        reader.count(bits.left, maxDoc, 1, counts);
     }
 }

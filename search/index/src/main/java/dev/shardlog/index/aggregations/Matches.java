@@ -19,6 +19,12 @@ public final class Matches {
 
     private static final int RUN_BYTES = 64;
 
+    private static final int WHOLE_WINDOW_WORDS = Window.MOST_DOCS / Long.SIZE;
+    private static final int MOST_IDLE = 64;
+
+    /** The bits of whole windows, which would be a quarter of a faceted search's garbage. */
+    private static final ThreadLocal<List<long[]>> IDLE = ThreadLocal.withInitial(ArrayList::new);
+
     /** Takes some rising documents, and leaves them as they are. */
     interface Listed {
         void accept(int[] docs, int count) throws IOException;
@@ -116,7 +122,30 @@ public final class Matches {
                         window.base(),
                         window.end(),
                         listed ? Arrays.copyOf(copy.docs(), size) : new int[0],
-                        listed ? new long[0] : Arrays.copyOf(copy.words(), window.wordCount())));
+                        listed ? new long[0] : wordsOf(copy)));
+    }
+
+    private static long[] wordsOf(Window window) {
+        List<long[]> idle = window.wordCount() == WHOLE_WINDOW_WORDS ? IDLE.get() : List.of();
+        if (idle.isEmpty()) {
+            return Arrays.copyOf(window.words(), window.wordCount());
+        }
+        long[] words = idle.removeLast();
+        System.arraycopy(window.words(), 0, words, 0, WHOLE_WINDOW_WORDS);
+        return words;
+    }
+
+    /** Leaves its arrays to the thread's next search. Nobody may read it any more. */
+    public void release() {
+        for (Part part : parts) {
+            List<long[]> idle = IDLE.get();
+            for (Run run : part.runs) {
+                if (run.words.length == WHOLE_WINDOW_WORDS && idle.size() < MOST_IDLE) {
+                    idle.add(run.words);
+                }
+            }
+        }
+        parts.clear();
     }
 
     /** Takes over those of other segments. */

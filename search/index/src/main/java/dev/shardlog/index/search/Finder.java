@@ -92,7 +92,7 @@ public final class Finder {
                 Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
                 parts.add(
                         budget.profiling() == null
-                                ? aggregate(
+                                ? finish(
                                         segments,
                                         search,
                                         parts.size(),
@@ -130,12 +130,25 @@ public final class Finder {
                 }
                 HitFinder.Found found = hits.find(scope, () -> query, translator);
                 drafts.add(drafter.write(found.chosen(), own, budget));
-                parts.add(aggregate(segments, search, parts.size(), translator, found, budget));
+                parts.add(finish(segments, search, parts.size(), translator, found, budget));
                 budget.endIndex();
             }
             return new IndexerMessages.Parts(
                     parts, budget.answerBytes(), budget.hasTimedOut(), new IndexerMessages.Drafts(own, drafts));
         }
+    }
+
+    private IndexerMessages.Part finish(
+            List<SearchedSegment> segments,
+            Search search,
+            int scope,
+            Translator translator,
+            HitFinder.Found found,
+            Budget budget)
+            throws IOException {
+        IndexerMessages.Part part = aggregate(segments, search, scope, translator, found, budget);
+        found.matches().release();
+        return part;
     }
 
     private IndexerMessages.Part aggregate(
