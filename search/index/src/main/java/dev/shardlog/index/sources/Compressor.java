@@ -20,7 +20,6 @@ final class Compressor implements Closeable {
     private final @Nullable Tokens tokens;
     private final ZstdCompressCtx zstd;
     private byte[] packed = new byte[0];
-    private char[] steps = new char[0];
 
     /** Takes over the context. */
     Compressor(@Nullable Tokens tokens, ZstdCompressCtx zstd) {
@@ -45,8 +44,7 @@ final class Compressor implements Closeable {
     private int byTokens(Tokens own, byte[] plain) {
         packed = ArrayUtil.growNoCopy(packed, 1 + Tokens.mostBytes(plain.length));
         packed[0] = BY_TOKENS;
-        steps = ArrayUtil.grow(steps, plain.length);
-        return own.write(plain, steps, packed, 1);
+        return own.write(plain, packed, 1);
     }
 
     private int byZstd(byte[] plain, int from) {

@@ -1,8 +1,6 @@
 package dev.shardlog.index.sources;
 
 import static dev.shardlog.documents.writes.TokenTable.CODE_BITS;
-import static dev.shardlog.documents.writes.TokenTable.CODES;
-import java.util.Arrays;
 import static dev.shardlog.documents.writes.TokenTable.LONGEST;
 import static dev.shardlog.documents.writes.TokenTable.SINGLES;
 import static dev.shardlog.documents.writes.TokenTable.lengthOf;
@@ -15,8 +13,6 @@ import dev.shardlog.documents.writes.TokenTable;
 /** Writes texts as the codes of a {@link TokenTable}. Any thread may use it. */
 final class Tokens {
     static final int SLOTS = 1 << 14;
-
-    private static final int WALKS = 4;
 
     private final TokenTable table;
 
@@ -63,56 +59,22 @@ final class Tokens {
         return plainBytes / 2 * 3 + 2 * Integer.BYTES;
     }
 
-    /**
-     * Returns where the codes end.
-     *
-     * @param steps room for a number for each byte of the text
-     */
-    int write(byte[] text, char[] steps, byte[] into, int from) {
-        lookAhead(text, steps);
+    /** Returns where the codes end. */
+    int write(byte[] text, byte[] into, int from) {
         int end = from;
         for (int at = 0; at < text.length; ) {
-            int first = steps[at] != 0 ? steps[at] : stepAt(text, at);
-            at += first >>> CODE_BITS;
-            int both = first & (CODES - 1);
+            int both = codeAt(text, at);
+            at += lengthOf(table.token(both));
             int bytes = 2;
             if (at < text.length) {
-                int second = steps[at] != 0 ? steps[at] : stepAt(text, at);
-                at += second >>> CODE_BITS;
-                both |= (second & (CODES - 1)) << CODE_BITS;
+                int second = codeAt(text, at);
+                at += lengthOf(table.token(second));
+                both |= second << CODE_BITS;
                 bytes = 3;
             }
             VH_LE_INT.set(into, end, both);
             end += bytes;
         }
         return end;
-    }
-
-    /** A piece's length, above its code. */
-    private char stepAt(byte[] text, int at) {
-        int code = codeAt(text, at);
-        return (char) ((lengthOf(table.token(code)) << CODE_BITS) | code);
-    }
-
-    /**
-     * Notes most of the steps that {@link #write} will take, and 0 elsewhere. Each step waits for the one before, so this walks through
-     * several parts of the text at once. A walk that begins amid a piece soon falls in with the true one.
-     */
-    private void lookAhead(byte[] text, char[] steps) {
-        Arrays.fill(steps, 0, text.length, (char) 0);
-        int part = text.length / WALKS;
-        int[] places = new int[WALKS];
-        Arrays.setAll(places, walk -> walk * part);
-        for (boolean going = part > 0; going; ) {
-            going = false;
-            for (int walk = 0; walk < WALKS; walk++) {
-                int at = places[walk];
-                if (at < (walk + 1) * part) {
-                    steps[at] = stepAt(text, at);
-                    places[walk] = at + (steps[at] >>> CODE_BITS);
-                    going = true;
-                }
-            }
-        }
     }
 }
