@@ -2,7 +2,7 @@
 
 **Problem.** Indexers synced nothing, so 7.5 GB of dirty pages piled up in `storefront-half.json`. The kernel then wrote 5 GB at once, and [every sync on the machine stalled](peak-budget.md#the-stall-after-a-minute).
 
-The first guess was that rewriting made the pile, and that small segments should stay in memory. But a deleted file's dirty pages cost the disk nothing, and six copies of a million products are over 8 GB. **The pile was the live data.**
+The first guess was that rewriting made the pile, and that small segments should stay in memory. But a deleted file's dirty pages cost the disk nothing, and six copies of a million products are over 8 GB. **The pile was the live data.** [A later entry](merge-bytes.md) lets a bounded part of it wait.
 
 ## Writing
 
