@@ -73,6 +73,19 @@ It now ends after four quick rounds **in a row,** and one that has met a round o
 
 "Prolong a lead-in until its rounds are quick" allowed six times the longest round. On full cores two switches then took 4.8 and 5.4 s, and writes waited as long as before: the copies themselves keep those cores full. "Bound the lead-in of a cold target at twice the usual" took that back.
 
+## On real processes
+
+Each cell is one run on 7 cores of a busy machine, with one service and no indexers: before, and after. The figures are the worst shard's p99, in ms.
+
+| | With no switch | Across the switch there | The switch took, s | Notes |
+|---|---|---|---|---|
+| A third of `storefront-half.json` | 194, 204 | 245, 172 | 1.3, 0.9 | The median wait fell from about 118 to 112. The later build also drills switches |
+| 50,000 writes of 2.2 KB a second | 273, 232 | 507, 593 | 1.6, 4.8 | With the unbounded lead-in, and no drill. The median fell from 151 to 124 |
+| 150,000 of 700 bytes | 398, 275 | 676, 348 | 2.1, 2.6 | The later build also drills switches |
+| 200,000 of 500 bytes | 342, **835** | 437, 604 | 1.8, 5.4 | With the unbounded lead-in and the old rule for backlogs. The later run was starved on brokers too, with 248 against 45, and put a third of its objects only once |
+
+So the gain under a heavy load showed twice in three pairs, and that at a third of the storefront is within the noise. The gains across a switch are probably the drill's.
+
 ## Not built
 
 | | Why |

@@ -72,6 +72,22 @@ class CostTest {
                 .isBetween(putsPerSecond - 2L, putsPerSecond + 2L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 3", "40, 1"})
+    void onlyABacklogOfAWholeObjectStopsHedging(int blocks, int puts) {
+        Scene scene = new Scene(1, Tunings.withObjectBytes(ObjectTuning.DEFAULT, 80_000));
+        TestAppender appender = scene.open(0);
+        scene.write(1, appender);
+        scene.pass(1000);
+        SimBucket.Rule held =
+                scene.bucket.hold(call -> Scene.isUpload(call) && call.key().endsWith("1"));
+        for (int block = 0; block < blocks; block++) {
+            appender.append(1, 10_000);
+        }
+        scene.pass(50);
+        assertThat(held.hits()).isEqualTo(puts);
+    }
+
     @Test
     void aBrownoutStopsSecondPutsAndLimitsCarrying() {
         Scene scene = new Scene(1, Tunings.withObjectBytes(ObjectTuning.DEFAULT, 256 << 10));
