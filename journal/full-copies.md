@@ -43,7 +43,7 @@ Two rules turned a passing queue into failures.
 - **Half a second of backlog was an overload, whatever its cause,** and a slow spell's pace was projected onto all that waited.
 
 A queue now knows the highest rate that it has lately served without a backlog. If the waiting searches came no more than 1.5 times as fast, the copy has paused or slowed, and that mostly passes.
-Such a queue stands only once a search has really waited 1.1 s, or after four times the usual wait times duration. A surge is judged as before. No message has changed.
+Such a queue stands only once a search has really waited 1.1 s, or after four times the usual wait times duration. A surge is judged as before, and so is a queue within 10 s of an overload. No message has changed.
 
 | In that model, at 70% | Failed, before | After | p99, before; after, ms |
 |---|---|---|---|
@@ -58,3 +58,23 @@ Such a queue stands only once a search has really waited 1.1 s, or after four ti
 **The cost** is in the fifth row. A slowness that lasts looks like one that passes, so for about 2 s its searches wait for over a second before any is refused.
 
 **Still failing:** a copy that gets the load of two others sees a surge. A lagging copy could take the searches that an overloaded one refuses, but that trades fresh answers for them, and was not built.
+
+### At the gateway
+
+In a second run at full size, every generator's first failure was a gateway's own refusal. In the first four seconds of queries, and again at the switch, compilers took a third of the writers' cores, and four late turns in a row were an overload.
+Four late turns now only tell clients to go elsewhere. Reads are refused once such a queue has lasted 4 s in all, or a turn takes over a second. It takes 16 s without one to earn that time back.
+In `ReadAdmissionTest`'s model, two seconds at a third of the speed now refuse nothing. It has not been timed alone on real processes. Writes that come by HTTP wait behind the same long turns.
+
+Those loops were 60% busy and waited 20% for a core, in the steady phase. About 6% of their Java samples looked replicas up in the metadata's sorted maps, or sorted replicas that were all trusted.
+A replica is now looked up once for each state. With 146 members and 12 partitions of 4, choosing and admitting take 2.9 and 5.7 µs a search in place of 9.1 and 14.3, on shared cores with warm caches.
+
+## What sets the queries' p99 on one machine
+
+`storefront-half.json` at 45%, with three indexers on 14 cores, had a p99 of 78 ms before the changes to the pool and 91 after, in one run each. **They gain nothing there, since no copy is full.** Most seconds have 15 to 40, and gets are as slow as searches.
+
+- **The two seconds after the first switch.** Compilers take 3 cores in place of 0.4. Every loop then runs for 25 to 35% of its time, and waits for a core for 55 to 80%.
+- **The first second.** On one thread and 625,000 products, the first 150 searches take 2.0 core-seconds, 0.75 with compiled code and empty caches, and 0.09 later. Uncompiled code costs about 2.5 over the first 3,000.
+  Of the loading, numbering facets' terms is 18%, postings 12, flat postings 10 and columns 8. No part is large, and loading ahead needs to know what will be searched, so it was left.
+- **Probably the members' syncs, when the disk is slow.** Every get and search needs a linearizable read. Members answer it on the loop that also syncs Raft's log, for every commit, and all of them do so at once.
+  In a small cluster with no switch, those loops were in a sync for 0.3 to 0.6% of their time, and no loop or worker of an indexer or gateway waited for a file. A sync a hundred times as slow would stop reads for half of the time. That was not sampled in a burst of the disk.
+  The cure is to confirm reads on the members' [side loop](side-loop.md), from a published term and version. It changes consensus, and is not built.
