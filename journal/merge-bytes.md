@@ -80,5 +80,5 @@ Segments cross no zone, so transfer costs the same. Snapshots should shrink with
 ## What failed, and what is left
 
 - **Tokenising four parts of a text at once** ("Tokenise four parts of a text at once", taken out by "Tokenise a text in one walk again"). It is 18% of inverting, and each step waits for the one before. But a text took 8.8 µs and not 6.7. Unrolling its loop by hand gave 6.4 against 6.5.
-- **Applying, inverting and the loops are no cheaper.** No method has over 5% of applying, and a loop is a third sockets. Against 0.7.0, applying took 12.0 µs and not 11.3, in a pair that merged 38% more by chance. The reservations for columns are 2% of its profile, and stay.
+- **Applying, inverting and the loops are no cheaper.** No method has over 5% of applying, and a loop is a third sockets. Against 0.7.0, applying took 12.0 µs and not 11.3, in one pair, which also merged 38% more; that was not traced. The reservations for columns are 2% of its profile, and stay.
 - We expected a search or a get to block on a file. Sampling every thread's state found no indexer's loop, applying or searching thread in a wait for the disk before the cluster stopped, and indexers read 1 MB from it in four runs.
