@@ -23,7 +23,7 @@ G1's price is its pauses. With a young generation of at least 320 MiB an indexer
 
 Less inlining, and no traps for branches that have not been seen, make compiling cheaper and spare the recompiling at a switch. With the strictest values tried (`InlineSmallCode=500`, `FreqInlineSize=50`, `MaxInlineLevel=5`) the copy's steps cost 17 to 40% more, so indexers get milder ones.
 Side by side, the milder inlining cost a search 3% and a write 5%, and took an eighth off the process's CPU in its first minute. Having no traps cost 16 and 20%, so indexers keep them unless they are crowded.
-The log at 400,000 writes a second took 6.6 and 7.2 cores with the new flags, and 7.1 with the old inlining and traps. Nodes started with `run` keep the JVM's own compiler settings, since they have a machine to themselves and run for long.
+The log at 400,000 writes a second took 6.6 and 7.2 cores with the new flags, and 7.1 with the old inlining and traps. Nodes started with `run` kept the JVM's own compiler settings [until 0.8.0](warm-start.md#the-compilers-limits), since they have a machine to themselves and run for long.
 With the quick compiler alone, writers' loops took 1.69 cores in place of 1.25.
 
 ## The warm-up
