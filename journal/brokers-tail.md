@@ -43,7 +43,6 @@ Writers' pauses took at most 17 ms and under 0.2% of the time, and rolls and che
 | **The prefetcher reads backwards** | B, in steps of 512 KiB: the journal's p99 from 5.7 to 4.3 ms, and a round's from 3.8 to 3.0. The steps stayed at 1 MiB, which was not timed | A cold file loads at 1.3 GB/s, and not 2.7 |
 | **The slow beat begins at 12 ms, not 8** | A, with no slow beat at all: the call's mean from 12.1 to 10.7 ms, and its p99 from 32 to 28. Nothing in B and C | Up to twice the rounds while answers take 8 to 12 ms |
 | **A busy broker puts merges off** | It writes a byte once and not twice, and reads it twice less. That was 5.7 GB of 17.3 in `storefront-half.json`. Counted in `LongHistoryTest`, and not timed alone | Below |
-| **Under a short retention the archive waits for cleanup** | Nothing is read back or uploaded while segments last under 22 s, where it was 15. That was 73 MB/s of the store's writes in `whole-database.json`. Counted in `SpareTurnsTest` | Under a retention of 30 s, a shard's writer is asked every 7.5 s. The worst lag falls from 45 s to 30 |
 
 None changes a message, a file or what a release waits for. `witness.pml` already let the writer tell further positions while earlier notes were unconfirmed.
 
@@ -59,6 +58,7 @@ Damaged files, and dead blocks that are overdue, are rewritten as before. Where 
 | Option | Result |
 |---|---|
 | Short time slices for the threads that writes wait for ("Run the write path's threads in short turns", taken out by "Take the short turns out again") | In a chain of eight threads beside busy ones, slices of 0.4 ms took the p99 from 8 ms to 1. In C they took the call's p99 from 42 to 51, since a writer's loop was preempted in mid-turn: it had 2.7 times as many tasks of over 3 ms. Slices of 1.6 ms changed nothing in A. Between processes of different sessions they do nothing at all |
+| Under a short retention the archive waits longer for cleanup ("Leave to cleanup what it takes before the archive is due", taken out by "Copy to the bucket as before under a short retention") | It spared the copy while segments last under 22 s, where that is 15: 73 MB/s of the store's writes in `whole-database.json`. Only scenario files have such a retention, so no operator would have gained |
 | Three rounds at once ("Let three rounds of notes overlap") | 4 to 10% less again in the simulator, for up to 30% more notes. At full size those are 33,000 packets a second already |
 | Hedging a round after 5 ms, not 20 | On seven full cores, a p99 of 84 ms against 78. Stand-ins share the disk, and a takeover is less sure to hear them |
 | Brokers always answer early | 0.9 ms off the median in A, and nothing in C, for three more messages a round |
@@ -70,5 +70,5 @@ Damaged files, and dead blocks that are overdue, are rewritten as before. Where 
 
 ## What stands in the way
 
-With a long retention, the archive still reads every byte on each of three brokers, and a bundled store writes it a fourth time to the same disk. Without indexers that does no harm: B's p99 was 13 ms. With them the disk's queue passes 15 for seconds, and no chain of ten requests then meets 50 ms.
+The archive still reads every byte on each of three brokers, and a bundled store writes it a fourth time to the same disk. Without indexers that does no harm: B's p99 was 13 ms. With them the disk's queue passes 15 for seconds, and no chain of ten requests then meets 50 ms.
 Whether the reads or the store's writes matter more is not known.

@@ -22,8 +22,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -220,27 +218,6 @@ final class SpareTurnsTest {
         for (int look = 0; look < 90; look++) {
             pass(1);
             assertThat(secondsMissing(16)).isLessThan(50);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {150, 157, 164, 171})
-    void norIsOneWhoseSegmentsLastTwentySeconds(int heldAt) {
-        segmentSeconds = SEGMENT_SECONDS;
-        start(16, Duration.ofSeconds(10));
-        Set<String> packs = new TreeSet<>();
-        while (seconds < heldAt) {
-            pass(1);
-            firstSegment = Math.max(0, seconds - 16) / SEGMENT_SECONDS;
-            if (seconds > 90) {
-                packs.addAll(bucket.keys(Keys.SPARES));
-            }
-        }
-        assertThat(packs)
-                .allMatch(key -> Keys.parsePack(key).orElseThrow().last().number() < 60 / SEGMENT_SECONDS);
-        for (int look = 0; look < 90; look++) {
-            pass(1);
-            assertThat(secondsMissing(16)).isLessThan(40);
         }
     }
 }

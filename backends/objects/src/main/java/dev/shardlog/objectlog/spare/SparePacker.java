@@ -21,15 +21,18 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +64,12 @@ public final class SparePacker {
         boolean running;
         boolean failing;
 
-        final Sightings sightings = new Sightings();
+        /** The segments that its latest turn saw. */
+        @Nullable
+        Set<SegmentId> seen;
+
+        /** When that turn began, if it surely saw all. */
+        OptionalLong seenAllNs = OptionalLong.empty();
 
         /** The bucket has all that was released before this, or the shard was gained then. */
         long wholeAsOfNs;
@@ -254,32 +262,25 @@ public final class SparePacker {
 
     private CompletableFuture<Done> copyIfNeeded(ShardCopy copy, Parts parts, long startNs) {
         Set<SegmentId> ids = parts.oldestFirst().stream().map(Part::id).collect(toCollection(TreeSet::new));
+        Set<SegmentId> earlier = copy.seen;
+        OptionalLong earlierNs = copy.seenAllNs;
+        copy.seen = ids;
+        copy.seenAllNs = parts.complete() ? OptionalLong.of(startNs) : OptionalLong.empty();
         copy.lengths.keySet().forEach(sweeper::watch);
         copy.lengths.keySet().retainAll(ids);
-        if (context.registry().retention().compareTo(period) < 0 && leavesToCleanup(copy, ids, parts, startNs)) {
+        if (context.registry().retention().compareTo(period) < 0
+                && (earlier == null || Collections.disjoint(earlier, ids))) {
+            // Cleanup has left nothing from before the last turn. If it stops, the next turn copies all.
+            if (earlierNs.isPresent()) {
+                copy.wholeAsOfNs = earlierNs.getAsLong();
+                copy.wasWhole = true;
+            }
+            copy.dueNs = startNs + period.toNanos() / 2;
             return Done.now();
         }
         // A drain's copy was packed before it joined the log.
         boolean hasNewCopy = ids.stream().anyMatch(id -> Keys.isCopy(id) && !copy.lengths.containsKey(id));
         return (hasNewCopy ? list(copy) : Done.now()).thenCompose(done -> catchUp(copy, parts, startNs));
-    }
-
-    /** Cleanup may take the writes sooner than they are due in the bucket. So turns come more often, and copy only if it does not. */
-    private boolean leavesToCleanup(ShardCopy copy, Set<SegmentId> ids, Parts parts, long startNs) {
-        long gapNs = period.toNanos() / Sightings.PER_PERIOD;
-        copy.dueNs = startNs + gapNs;
-        if (!parts.complete()) {
-            return false;
-        }
-        copy.sightings.lastWithout(ids).ifPresent(cleanedNs -> {
-            copy.wholeAsOfNs += Math.max(0, cleanedNs - copy.wholeAsOfNs);
-            copy.wasWhole = true;
-        });
-        copy.sightings.add(startNs, ids);
-        // What the shard's last service left uncopied is unknown, so a new one waits for less.
-        return copy.wasWhole
-                ? startNs - copy.wholeAsOfNs < period.toNanos() - gapNs / 2
-                : copy.sightings.count() <= Sightings.PER_PERIOD / 2;
     }
 
     /** A segment that cannot be read does not keep later ones from the bucket. */
