@@ -10,6 +10,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Fitness;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.PutPace;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
@@ -145,14 +146,20 @@ public final class ObjectBackend implements Backend {
         expectedBytesPerS = bytesPerS;
     }
 
-    /** A thrifty service gathers for so long that an idle one would always seem quicker. */
+    /**
+     * No service is left if the rest could not carry the load. Nor is a thrifty one, which gathers for so long that an idle one
+     * would always seem quicker.
+     */
     @Override
     public List<Placement> compareServers() {
-        return registry.isThrifty() || registry.servers().isEmpty()
-                ? List.of()
-                : late.compare(those(ServiceLink::isWell), uploaders().line()).stream()
-                        .map(ObjectBackend::placementOn)
-                        .toList();
+        List<Registry.Server> usable = those(ServiceLink::isWell);
+        if (registry.isThrifty() || !PutPace.canCarry(usable.size() - 1, expectedBytesPerS)) {
+            late.clear();
+            return List.of();
+        }
+        return late.compare(usable, uploaders().line()).stream()
+                .map(ObjectBackend::placementOn)
+                .toList();
     }
 
     /** Deals shards to every service for a while. */

@@ -106,6 +106,18 @@ class PlacementTest {
         assertThat(IntStream.range(0, 60).mapToObj(six::placed).distinct()).hasSize(uploaders);
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, 2", "250, 0"})
+    void rivalsOfALateServiceAreTriedOnlyIfTheyCouldCarryTheLoad(int megabytesPerS, int trials) {
+        scene.writer.expect(megabytesPerS * 1e6);
+        TestAppender appender = scene.open(0);
+        scene.write(1, appender);
+        scene.bucket.hold(call -> call.node().equals("log-0"));
+        appender.appendBlocks(1);
+        scene.pass(250);
+        assertThat(scene.writer.compareServers()).hasSize(trials);
+    }
+
     @Test
     void aWriterLeavesASilentServiceWithin400MillisAndReturnsSlowly() {
         TestAppender appender = scene.open(0);

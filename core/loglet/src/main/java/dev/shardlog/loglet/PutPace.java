@@ -25,19 +25,23 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes, long heavy
     /** A service can carry twice this, but it then has no room for packing, for a hiccup or for another's shards. */
     private static final double BYTES_PER_S_FOR_AN_UPLOADER = 50e6;
 
-    private static final int THRIFTY_FACTOR = 2;
+    private static final double MOST_BYTES_PER_S = 2 * BYTES_PER_S_FOR_AN_UPLOADER;
 
     private static final int LEAST_UPLOADERS_OF_ALL = 3;
 
     /** How many of a zone's services upload what its writers append. */
     public static int uploadersOfZone(int services, double bytesPerS, boolean isThrifty) {
-        double each = BYTES_PER_S_FOR_AN_UPLOADER * (isThrifty ? THRIFTY_FACTOR : 1);
+        double each = isThrifty ? MOST_BYTES_PER_S : BYTES_PER_S_FOR_AN_UPLOADER;
         return Math.min(services, Math.max(1, (int) Math.ceil(bytesPerS / each)));
     }
 
     /** The same, where writers keep to no zone. */
     public static int uploadersOfAll(int services, double bytesPerS, boolean isThrifty) {
         return Math.min(services, Math.max(LEAST_UPLOADERS_OF_ALL, uploadersOfZone(services, bytesPerS, isThrifty)));
+    }
+
+    public static boolean canCarry(int services, double bytesPerS) {
+        return services > 0 && bytesPerS <= services * MOST_BYTES_PER_S;
     }
 
     public static PutPace of(Condition service) {

@@ -25,10 +25,10 @@ public final class LateServices {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
     private static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
 
-    /** An heir that is late this soon shows that the store is slow, and that the quick answers were luck. */
+    /** An heir that is late this soon has too much to do, or the store is slow and the quick answers were luck. */
     private static final Duration PROOF = Duration.ofSeconds(2);
 
-    /** For how long no service is judged after that. */
+    /** For how long shards then only go back. */
     private static final Duration REST = Duration.ofSeconds(20);
 
     /** A sound store's slowest uploads take less than this many times the usual. */
@@ -124,14 +124,15 @@ public final class LateServices {
                 .toList();
     }
 
-    private void judge(Server service, List<List<Server>> groups, List<Server> trials) {
+    private void judge(Server service, List<List<Server>> rivalGroups, List<Server> trials) {
         UploadWaits own = waitsOf(service);
         if (heirs.containsValue(service) && !loop.hasElapsed(leftNs, PROOF) && own.oldestNs() >= leastNs()) {
             restsUntilNs = loop.nowNs() + REST.toNanos();
         }
-        if (loop.nowNs() - restsUntilNs < 0) {
-            return;
-        }
+        List<List<Server>> groups = rivalGroups.stream()
+                .filter(group -> loop.nowNs() - restsUntilNs >= 0 || heirs.containsKey(group.getFirst()))
+                .toList();
+        List<Server> best = new ArrayList<>();
         for (int rank = 0; rank < groups.size(); rank++) {
             long handicapNs = rank * leadNs() / 2;
             List<Server> rivals = groups.get(rank);
@@ -139,8 +140,9 @@ public final class LateServices {
                     .filter(rival -> beats(waitsOf(rival), own, handicapNs))
                     .sorted(Comparator.comparingLong(rival -> waitsOf(rival).expectedNs()))
                     .toList();
+            best.addAll(quick);
             if (quick.size() >= Math.min(QUICK_RIVALS, rivals.size())) {
-                leave(service, quick.getFirst());
+                leave(service, best.getFirst());
                 return;
             }
             rivals.stream()

@@ -103,6 +103,19 @@ class LateServiceTest {
     }
 
     @Test
+    void anHeirThatIsLateAtOnceGivesTheShardsBack() {
+        start(false);
+        holdPuts(LATE);
+        scene.until("the move", () -> !holders().contains(LATE));
+        isFaulty = false;
+        scene.runMillis(1000);
+        ITS_ZONE.stream().filter(holders()::contains).forEach(this::holdPuts);
+        assertThat(longestWaitFor(1500)).isLessThan(ofMillis(600));
+        assertThat(holders()).contains(LATE);
+        assertNothingFellBackOrIsLost();
+    }
+
+    @Test
     void aSoundStoreMovesNothing() {
         start(false);
         List<String> before = holders();
