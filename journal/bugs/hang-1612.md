@@ -12,7 +12,9 @@ Each verdict was true of the writes: one had waited 0.8 s, and brokers answered 
 
 **Fixed: the first.** A lead-in whose rounds take over 550 ms now goes on until one is quicker, for 4 s at most. Writes stay on the old backend meanwhile. A switch to a target that stays so slow takes 3 s longer.
 
-**Open.** A target that has confirmed nothing after 0.8 s still gets its shards, since the guard learns of a dead one only from them. And a service that first stalls for over half a second looks like a dead one, which must be left before a write has waited 1 s.
+**Fixed: the second.** Writers [leave a late service](../late-services.md) for a quick one before they would leave the store. `LateServiceTest` shows it.
+
+**Open.** A target that has confirmed nothing after 0.8 s still gets its shards, since the guard learns of a dead one only from them. And services that all first stall for over half a second look like a dead store, which must be left before a write has waited 1 s.
 The shards return after 5 s, and no write fails. Only earlier stalls earn more patience. A fix for the first would make the lead-in's silence evidence for the guard, and most tests of a dead target would have to change with it.
 
 **Tests.** `LeadInTest.noShardMovesToATargetOnlyToLeaveItWhileItWarmsUp`. `norToOneThatIsSilentWhileItWarmsUp` is expected to fail.
