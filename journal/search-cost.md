@@ -167,3 +167,25 @@ Sparse matches each wait for memory, about 15 ns, while dense ones are read ahea
 Touching the lines in order first, and reading four stretches at once, gained nothing overall.
 
 Two small changes were kept. A facet on a field that few documents have now passes over the others by a bitset: looking them up was 14% of a search with one such facet, and was not timed again. Facets also reuse the thread's window, which is an eighth less garbage.
+
+## A sixth pass, at ruling out
+
+At full size a search cost a partition of 1.65 million products 870 µs. Loops over bitsets were two fifths of the samples, and ruling out and scoring a sixth.
+Each trial was switched on for a random half of the searches of one process, independently of the others, at 1.25 million products as one of 12 partitions. Vectors were held to AVX2, and the cores were shared. Each is one run, whose halves differ by about 1% for the mix.
+
+| Trial | The mix | Kept |
+|---|---|---|
+| Peaks are looked up in the other terms, in place of bitsets of all overlaps. A text search scores 340 documents in place of 570 | -2.1%; text alone, in a longer run, -8.1% | Yes |
+| A window is not counted just to learn that it has many, or before it is listed | -2.9% | Yes |
+| A window is not cleared before it is overwritten | -0.6% | Yes, since it is less code |
+| Windows half as long; two or four times as long | +5.3%; -2.1% | No. Longer ones multiply what phrases and functions must reserve |
+| Planes only from two matches a word | -0.3% | No |
+| All 16 counts of the planes in one scalar loop | A histogram: -1%, and +20% with AVX-512 | No |
+| Four hits and one source, in place of nine and five. It only shows what those cost | -8.8% | No |
+
+The first also took a query of 20 words from 4,032 µs to 3,324, and changed five other shapes by -5 to +2%.
+With both builds at once, the three that were kept took the mix from 749 µs to 708, and a mix of dearer texts from 834 to 779 and from 650 to 561. Their hits and scores were the same for 23,800 searches of a partition at rest.
+
+Keeping a faceted search's bitsets for the thread's next took its garbage from 433 and 457 KB to 206 and 232, which is a quarter of the mix's. Its time moved by -11 and +2%, so no gain is shown there. A thread keeps up to 2 MB more for it.
+
+Counting a term's live documents is a tenth of a text search. It is the first reader of each bitset, so by arithmetic most of that is a wait for memory, which a kept count would only pass on to matching. **The limit of 300 µs is still missed by over twice.**
