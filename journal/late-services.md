@@ -46,6 +46,10 @@ Simulated with S3's latency, nine writers and nine services in three zones, one 
 | All three of the zone, as in the first row | 749, and they fall back | 509; 154 |
 | The store takes eight times as long | 852 | 851 to 878 |
 
+On real processes, three writers sent 30,000 writes a second to three services, on seven cores. For 12 s one service was stopped for 150 ms in every 170. Each build ran once.
+Before, every one of those seconds had a p99 of 500 to 655 ms. Now the longest write took 572 ms, and from the third second on the p99 was 155 to 210.
+Both builds fell back in their first second, when all services were cold. In an earlier pair of runs the fault fell into those seconds, and both fell back for it too.
+
 ## Uploaders by bytes
 
 A zone had one uploader for 14 writers, and now has one for each 50 MB/s. That makes two at full size. Three would use the service that follows other zones' objects, whose machine was the busiest.
