@@ -124,14 +124,14 @@ class ReadAdmissionTest {
 
     @Test
     void twoSecondsOfColdCodeSendClientsElsewhereAndRefuseNothing() {
-        send("shop", 800);
+        send("shop", 400);
         node.execute(this::turn);
         // Hiccups before it use up no patience.
         for (int hiccup = 0; hiccup < 50; hiccup++) {
             hiccupNs = 60_000_000;
             world.runFor(Duration.ofMillis(200));
         }
-        readNs = 3 * READ_NS;
+        readNs = 11 * READ_NS / 2;
         world.runFor(Duration.ofSeconds(2));
         assertThat(admission.isBusy()).isTrue();
         readNs = READ_NS;
@@ -139,6 +139,15 @@ class ReadAdmissionTest {
 
         assertThat(results.stream().filter(result -> !result.served()).count()).isZero();
         assertThat(admission.isBusy()).isFalse();
+    }
+
+    @Test
+    void aFloodGetsNoPatience() {
+        send("shop", 3000);
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).anyMatch(result -> !result.served());
     }
 
     @Test

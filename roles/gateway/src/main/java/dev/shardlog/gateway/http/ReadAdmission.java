@@ -1,10 +1,12 @@
 package dev.shardlog.gateway.http;
 
+import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Refuses gets and searches while they are more than the gateway's own loop can take. Its queue is in the sockets, and shows
@@ -21,10 +23,11 @@ public final class ReadAdmission {
     /** So many late ticks in a row show a queue. Fewer may be a pause, and the burst after it. */
     private static final int LATE_TICKS = 4;
 
-    /** A queue is an overload once it has lasted this long in all, or a tick is later than {@link #LONGEST_TURN}. */
+    /** A queue is an overload once it has lasted this long in all. */
     private static final long PATIENCE_NS = Duration.ofSeconds(4).toNanos();
 
-    private static final Duration LONGEST_TURN = Duration.ofSeconds(1);
+    /** With more reads than this in hand it is one at once. Each has a connection, and a flood opens thousands in a second. */
+    private static final int MOST_READS_WITH_PATIENCE = 256;
 
     /** It takes so many times as long without a queue to earn that patience back. */
     private static final int CALM_TIMES = 4;
@@ -60,6 +63,11 @@ public final class ReadAdmission {
     private long tickedNs;
     private int lateTicks;
     private long patienceNs = PATIENCE_NS;
+    private int underWay;
+
+    /** The reads that were under way at the last tick, and those that have come since. */
+    private int inHand;
+
     private long overloadEndsNs;
     private long evenCost;
 
@@ -75,7 +83,9 @@ public final class ReadAdmission {
         return call -> {
             String token = call.caller().name();
             admit(token);
-            return reads.answer(call).thenApply(reply -> {
+            CompletableFuture<Reply> answer = reads.answer(call);
+            underWay++;
+            return answer.whenComplete((reply, error) -> underWay--).thenApply(reply -> {
                 served(token, reply.body().length);
                 return reply;
             });
@@ -84,6 +94,7 @@ public final class ReadAdmission {
 
     /** Throws {@code OVERLOADED} if there is no time for a read of this token. */
     public void admit(String token) {
+        inHand++;
         if (isOverloaded() && isLate() && costs.getOrDefault(token, 0L) >= evenCost / 2) {
             throw new Failure(Failure.Kind.OVERLOADED, "this node gets more reads than it has time for");
         }
@@ -108,10 +119,11 @@ public final class ReadAdmission {
         patienceNs = Math.clamp(patienceNs + (lateTicks >= LATE_TICKS ? -turnNs : turnNs / CALM_TIMES), 0, PATIENCE_NS);
         if (isOverloaded()
                 ? lateTicks >= LATE_TICKS_IN_OVERLOAD
-                : lateTicks >= LATE_TICKS && (patienceNs == 0 || turnNs > LONGEST_TURN.toNanos())) {
+                : lateTicks >= LATE_TICKS && (patienceNs == 0 || inHand > MOST_READS_WITH_PATIENCE)) {
             overloadEndsNs = tickedNs + OVERLOAD_LASTS.toNanos();
             patienceNs = 0;
         }
+        inHand = underWay;
         evenCost = all / Math.max(1, costs.size());
         costs.replaceAll((token, cost) -> cost / 2);
         costs.values().removeIf(cost -> cost == 0);
