@@ -62,11 +62,31 @@ Such a queue stands only once a search has really waited 1.1 s, or after four ti
 ### At the gateway
 
 In a second run at full size, every generator's first failure was a gateway's own refusal. In the first four seconds of queries, and again at the switch, compilers took a third of the writers' cores, and four late turns in a row were an overload.
-Four late turns now only tell clients to go elsewhere. Reads are refused once such a queue has lasted 4 s in all, or a turn takes over a second. It takes 16 s without one to earn that time back.
-In `ReadAdmissionTest`'s model, two seconds at a third of the speed now refuse nothing. It has not been timed alone on real processes. Writes that come by HTTP wait behind the same long turns.
+Four late turns now only tell clients to go elsewhere. Reads are refused once such a queue has lasted 4 s in all, or at once with over 256 reads in hand. It takes 16 s without one to earn that time back.
+In `ReadAdmissionTest`'s model, two seconds of slow code now refuse nothing. It has not been timed alone on real processes. Writes that come by HTTP wait behind the same long turns.
 
 Those loops were 60% busy and waited 20% for a core, in the steady phase. About 6% of their Java samples looked replicas up in the metadata's sorted maps, or sorted replicas that were all trusted.
 A replica is now looked up once for each state. With 146 members and 12 partitions of 4, choosing and admitting take 2.9 and 5.7 µs a search in place of 9.1 and 14.3, on shared cores with warm caches.
+
+## True overload, on real processes
+
+`query-overload.json`, and steps on its cluster. All nodes and the generator shared 14 cores, whose host stole up to a tenth at times. A row is one run, and the later builds have other changes of the same day.
+
+| Build | Load, a second | Goodput, once settled | Refusals' p99, ms | The first seconds |
+|---|---|---|---|---|
+| Before | The scenario: 11,000 | 2,970, or 82% of its best | 156 | |
+| After | The scenario: 21,000 | 4,350, or **70%** of its best | **959** | At 1.1 times the best, 7 s with waits of up to 2 s |
+| Before | From 1,800 to 10,900 | 2,500 to 3,600 | 130 to 240 | Three with a goodput of 380 to 1,400 |
+| After | The same | 3,200 to 3,800 | **380 to 790** | One with 850 |
+| Before | From 3,900, which it was refusing already, to 10,900 | 2,400 to 3,800 | 70 to 170 | No dip |
+| After, with all patience turned off | The same | 2,000 to 3,100 | 210 to 550 | One with 550 |
+| After, with the gateway's first patience | The same, which it had served | 4,600 to 5,600 | 110 to 280 | **Eight with under 1,300** |
+| After, with the bound of 256 reads, and a surge from 1.25 times | The same | 4,300 to 6,000 | 160 to 330 | **Five with under 1,000** |
+
+- **A steep first overload collapses for some seconds, before and after.** The Java client stops counting requests that a live node has left unanswered for 250 ms, so its connections are then unbounded. In the last two rows the generator ran out of descriptors.
+  The gateway's patience at first ended only at a turn of a second, which probably made that longer. Bounding those connections was not tried.
+- **Refusals are slower on shared cores,** also with no patience. The likely cause is that workers no longer leave cores idle for the gateways' loops and the generator. It was not isolated.
+- Calling 1.25 times the usual rate a surge refused searches in a slow spell, and was left out.
 
 ## What sets the queries' p99 on one machine
 
