@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -205,8 +206,9 @@ public final class FeedCredit {
             learn(false, nowNs);
             return;
         }
-        List<Copy> appliers = serving(copy -> copy.applying);
-        List<Copy> indexers = serving(copy -> copy.indexing);
+        List<Copy> indexers = serving(copy -> copy.indexing, copy -> false);
+        List<Copy> appliers =
+                serving(copy -> copy.applying, copy -> limited && indexers.contains(copy) && indexesSoundly(copy));
         double usual = usual();
         // A young average has yet to reach the load.
         double load = usual / (1 - StrictMath.exp(-steadyS / USUAL_MEMORY_S));
@@ -252,15 +254,17 @@ public final class FeedCredit {
 
     /** A copy that is catching up begins no limit. But it is no faster than the rest, so a flood must leave it some of its speed. */
     private double rateToRecover(List<Copy> heard) {
-        // One whose buffer is full applies only as fast as it indexes, so either stage may show that it is sound.
         return heard.stream()
                 .filter(copy -> copy.recovering
-                        && (copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed
-                                || (copy.hasTextBacklog
-                                        && copy.indexing.usualSpeed() >= SHARE_TO_FOLLOW * mostIndexedPerS)))
+                        && (copy.applying.usualSpeed() >= SHARE_TO_FOLLOW * speed || indexesSoundly(copy)))
                 .mapToDouble(copy -> copy.throughput() / 2)
                 .min()
                 .orElse(Double.MAX_VALUE);
+    }
+
+    /** One whose buffer is full applies only as fast as it indexes, so either stage may show that it is sound. */
+    private boolean indexesSoundly(Copy copy) {
+        return copy.hasTextBacklog && copy.indexing.usualSpeed() >= SHARE_TO_FOLLOW * mostIndexedPerS;
     }
 
     /** @param flood what calls for a limit, or empty */
@@ -305,7 +309,7 @@ public final class FeedCredit {
     }
 
     /** A copy that keeps up shows only the speed of the load, so one is left out only if it is both slower and further behind. */
-    private List<Copy> serving(Function<Copy, Stage> stage) {
+    private List<Copy> serving(Function<Copy, Stage> stage, Predicate<Copy> isExcused) {
         Stage best = sound.stream()
                 .map(stage)
                 .max(Comparator.comparingDouble(Stage::usualSpeed))
@@ -313,7 +317,8 @@ public final class FeedCredit {
         double least = (limited ? SHARE_TO_FOLLOW : SHARE_TO_BEGIN) * best.usualSpeed();
         return sound.stream()
                 .filter(copy -> stage.apply(copy).usualSpeed() >= least
-                        || stage.apply(copy).backlog() < best.backlog())
+                        || stage.apply(copy).backlog() < best.backlog()
+                        || isExcused.test(copy))
                 .toList();
     }
 

@@ -415,6 +415,33 @@ class FeedCreditTest {
         assertThat(feed(3 * SPEED, 30)).isGreaterThan(SPEED * 90L / 100);
     }
 
+    /** Its wait for the log was too short for it to count as recovering. */
+    @Test
+    void anEqualCopyThatFellBehindInAFloodOfTextCatchesUp() {
+        fallBehindInAFloodOfText();
+        assertThat(feed(3 * SPEED, 60)).isGreaterThan(SPEED * 45L / 100);
+        assertThat(tail - second.searchable).isLessThan(3L * SPEED);
+    }
+
+    @Test
+    void oneThatIsAlsoFarSlowerIsLeftBehind() {
+        fallBehindInAFloodOfText();
+        second.indexesPerSecond = SPEED / 5;
+        feed(3 * SPEED, 15);
+        assertThat(feed(3 * SPEED, 30)).isGreaterThan(SPEED * 90L / 100);
+    }
+
+    /** A full buffer is less text than a flood may keep waiting, so only applying shows the backlog. */
+    private void fallBehindInAFloodOfText() {
+        setSpeed(10 * SPEED);
+        replicas.forEach(replica -> replica.roomForText = SPEED * 4 / 5);
+        feed(3 * SPEED, 20);
+        second.getsLog = false;
+        feed(3 * SPEED, 9);
+        second.getsLog = true;
+        assertThat(tail - second.applied).isGreaterThan(5L * SPEED);
+    }
+
     @Test
     void aFloodThatBeginsWhileTheLastCopyCatchesUpIsLimited() {
         feed(SPEED / 2, 20);
