@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.simulator.Scene;
@@ -121,6 +122,17 @@ class LateServiceTest {
         List<String> before = holders();
         scene.cluster.watch(state -> assertThat(holders()).isEqualTo(before));
         assertThat(longestWaitFor(60_000)).isLessThan(ofMillis(300));
+    }
+
+    @Test
+    void norDoesOneThatTurnsEquallySlowForAll() {
+        start(false);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        List<String> before = holders();
+        scene.cluster.watch(state -> assertThat(holders()).isEqualTo(before));
+        SimBucket.Latency slow = new SimBucket.Latency(600, 601);
+        scene.cluster.bucket().setSpeed(new SimBucket.Speed(slow, slow, slow, 0));
+        assertThat(longestWaitFor(15_000)).isGreaterThan(ofMillis(600));
     }
 
     private List<String> holders() {
