@@ -72,3 +72,23 @@ Damaged files, and dead blocks that are overdue, are rewritten as before. Where 
 
 The archive still reads every byte on each of three brokers, and a bundled store writes it a fourth time to the same disk. Without indexers that does no harm: B's p99 was 13 ms. With them the disk's queue passes 15 for seconds, and no chain of ten requests then meets 50 ms.
 Whether the reads or the store's writes matter more is not known.
+
+### The stall before the switch
+
+At `59a36332`, three runs of three stalled at seconds 38 to 41 of `storefront-half.json`. Six short runs at `acbeab66` looked for the cause, on 32 cores of one virtual machine, with no switch. Each sampled the disk and every thread's bytes each second, while another process synced 4 KiB every 20 ms.
+
+| One run each, in order | Starved, s | Seconds in which that sync was slow, after the ramp | Its mean then; otherwise, ms | The worst second's ack p99 then, ms | A burst during the preload, ms |
+|---|---|---|---|---|---|
+| Unchanged | 528 | 30 to 34 | 5 to 17; 2 | 242 | 17 to 27 |
+| Indexers' folders in memory | 810 | 37 | 19; 3 to 6 | 283 | 12 to 21 |
+| The store's folder in memory | 122 | None up to 51 | 1.0 throughout | | 9 to 14 |
+| The load begins 14 s later | 8 | 63 to the end, which is 49 of the load | 7 to 11; 1.0 | 149 | 16 to 30 |
+| **No product:** the first run's bytes each second, as six direct appenders | 0 | 47 to the end | 2 to 8; 0.3 | | 3 to 6 |
+| Unchanged | 93 | 46, and 49 to the end; also late in the ramp | 4 to 7; 1.3 | 152 | 7 |
+
+**The stall keeps no time of the product's, and the disk has it with no product.** At its worst the disk completes under half of its usual requests and a quarter or fewer of its flushes, at no more MB/s. Nothing is discarded, and dirty pages stay level at 3.5 GB.
+No thread's bytes rise in every stall: the store's were level or fell in three of four, and the indexers' copying rose in one and fell in two. That speaks against snapshots, the archive's pace and `WriteBack` as its trigger, so nothing was changed.
+It fits a host that writes back its own cache, as [before](peak-budget.md#who-writes-in-the-bursts), which cannot be seen from inside. Fewer bytes may put it off: the run without the store's writes had none, though one second's p99 was 136 ms for another reason, which was not found.
+In the least starved run, the seconds' p99 was 19 to 29 ms in 23 of the 25 sampled seconds before the stall. A real disk was not tried.
+
+**The run with indexers in memory broke one of `bench`'s promises, and the script did not keep which.** From second 42 its acknowledgements took up to 11 s while the disk's queue was short. It was the most starved run, and one promise is that the generator keeps time, but that is a guess.
