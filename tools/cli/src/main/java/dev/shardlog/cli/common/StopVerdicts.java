@@ -24,6 +24,11 @@ public record StopVerdicts(HttpApi api, PrintWriter out, Duration patience) {
         await(node, node + " cannot stop", StopVerdict::reasons, () -> {});
     }
 
+    /** Returns once the others would go on without the node, or no wait would help, because they are all there. */
+    public void awaitLeastNeeded(String node) throws IOException, InterruptedException {
+        await(node, node + " cannot stop", now -> now.away().isEmpty() ? List.of() : now.reasons(), () -> {});
+    }
+
     /** Returns once the node has joined and caught up. */
     public void awaitSound(String node, Check check) throws IOException, InterruptedException {
         await(

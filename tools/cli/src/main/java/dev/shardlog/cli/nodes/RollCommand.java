@@ -4,7 +4,6 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.cli.common.StopVerdicts;
 import dev.shardlog.client.api.HttpApi;
-import dev.shardlog.client.api.StopVerdict;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.runtime.Failure;
@@ -76,7 +75,9 @@ public final class RollCommand extends CliCommand {
                 awaitBack(cluster, verdicts, node, out);
             }
             for (String node : running) {
-                if (!force || !isIndispensable(api, node)) {
+                if (force) {
+                    verdicts.awaitLeastNeeded(node);
+                } else {
                     verdicts.awaitDispensable(node);
                 }
                 cluster.stop(node);
@@ -84,12 +85,6 @@ public final class RollCommand extends CliCommand {
                 awaitBack(cluster, verdicts, node, out);
             }
         }
-    }
-
-    /** Whether no wait would help, because all the others are there already. */
-    private static boolean isIndispensable(HttpApi api, String node) {
-        StopVerdict verdict = HttpApi.await(api.canStop(node));
-        return !verdict.canStop() && verdict.away().isEmpty();
     }
 
     private void start(LocalCluster cluster, String node) throws IOException, InterruptedException {
