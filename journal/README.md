@@ -20,6 +20,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [One beat](beat.md) | Busy writers begin their rounds together, and receipts overlap with witnesses on slow disks |
 | [Reads without the metadata](reads-without-metadata.md) | The newest state of all writers and indexers stands in for the leader's |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
+| [Leaving a service before its backend](late-services.md) | A writer moves its shards to a quick object-log service, and uploaders follow the bytes |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
 | [Draining](drain.md) | A copy gets a segment id of its own, and metadata members change by restarting together |
 | [Removing nodes](removals.md) | A broker leaves only when no segment names it |
@@ -59,6 +60,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Judging a bucket's lifecycle rules](lifecycle-rules.md) | A rule that is unread or not understood is never harmless |
 | [Zones in the bundled store](guests-in-other-zones.md) | A key whose holders share a zone gets a copy in another |
 | [Where a write on objects waits](wait-on-objects.md) | Each stage, beside the least that the store allows |
+| [Uploads under a heavy load](heavy-uploads.md) | More PUTs as the load grows, spaced packing, and a longer lead-in |
 | [Following a move](following-a-move.md) | Nodes take the new bucket from their own files, and services start over inside their process |
 | [A mirror in another bucket](mirror.md) | The log is packed again, and marks say what is whole |
 | [Checking a second bucket](checking-a-second-bucket.md) | A copy counts once its own checksums pass in the target |
@@ -85,6 +87,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The baseline](baseline.md) | The commit that later ones are measured against |
 | [The JVMs' defaults](jvm-defaults.md) | G1 on huge pages for indexers, cheaper compiling, a longer warm-up, and one session |
 | [The writes' tail](write-tail.md) | A warm-up that ran beside the load, late trims, shorter gaps, and windows that all left at once |
+| [The acknowledgements' tail on brokers](brokers-tail.md) | Fewer waits and bytes on the brokers' disk |
 | [Collectors, transport and stalls](memory-and-stalls.md) | Reserved heaps, G1 for the log's roles, and epoll |
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
@@ -95,7 +98,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [One plan of the heap](heap-plan.md) | One class has every role's shares, and the smallest heap limits the fields |
 | [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
 | [A side loop for a member's witness](side-loop.md) | Notes no longer share a thread with Raft |
-| [Compiler profiles from a training run](trained-profiles.md) | Nodes start with what a run of the whole has taught the compiler |
+| [Compiler profiles from a training run](trained-profiles.md) | 0.7.0's nodes could start with what a run of the whole had taught the compiler |
+| [A warm start without profiles](warm-start.md) | Writers and object logs rehearse a switch. It replaces the profiles, which no operator got |
 | [One record of who votes](who-votes.md) | Recovery, witnesses and `can-stop` all count by it |
 
 ## Documents and search
@@ -120,6 +124,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Nested summaries](nested-summaries.md) | Repeated filters and sorts by nested objects need no join |
 | [What a query costs on its way](gateway-cost.md) | Filling one gateway pays, and batching does not |
 | [One pool, one score](one-pool-one-score.md) | Searches share one pool of workers, and the loser of a hedge is cancelled |
+| [Full copies, and queues that pass](full-copies.md) | Workers take their next search themselves, and a short queue costs time and no failures |
 | [Followers](followers.md) | They read the log, and take only segments from their leader |
 | [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
 | [A query's path outside the partition](query-path.md) | Few warm gateways, gets in two round trips, and recounts of only the values in doubt. The survey stays |
@@ -137,6 +142,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Where a read's time goes](read-latency.md) | Reads go out while their freshness is confirmed, and idle lanes share large searches |
 | [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
 | [Answering a search in one round](one-round.md) | Partitions search by their own statistics and the gateway corrects the scores; hedges go by the median of a search's partitions |
+| [Sources that travel packed](packed-answers.md) | Indexers send sources as they are stored, and the gateway unpacks the page |
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
 | [Cold indexers](cold-indexers.md) | The first queries waited for the compiler, so a node warms up against a private cluster |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
@@ -159,6 +165,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Foretelling the last hit](forecast-bar.md) | Ranking skips by a guess, and goes again if that was wrong |
 | [Halving a query in a real cluster](search-under-writes.md) | A miss, and what stands in the way |
 | [Segments, and the disk that others sync on](steady-disk.md) | Files are synced and freed in pieces |
+| [What indexers send to the disk](merge-bytes.md) | Fewer large merges, later write-back, and changed rows as deltas |
 | [An indexer's cores at the peak](indexing-cost.md) | Cheaper inverting and merging, and why text showed late |
 | [A copy that wakes far behind](waking-far-behind.md) | It takes a peer's files or the snapshot |
 | [Points as one column of numbers](points.md) | Nearby searches, timed beside OpenSearch's |
@@ -215,6 +222,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [The storefront at full size](full-size.md) | What 720 cores hold, what faults cost there, and where the cores go |
 | [Where the time goes at full size](where-the-time-goes.md) | Each phase beside its limit, and why the last machines were last |
+| [The peak in 0.8.0](full-size-0.8.md) | The same tables before and after its work on speed, and what stands in the way |
 | [The scenarios of overload, on four cores](overload-on-four-cores.md) | What each showed |
 | [Running in containers](containers.md) | Who says that a cluster is new, probes, handing over, limited tokens, and why erasure waits |
 | [Witnesses](witnesses.md) | Which disks note a shard's end, and what that costs |

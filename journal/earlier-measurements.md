@@ -1,4 +1,4 @@
-# Measurements of 0.1.0 to 0.3.0
+# Measurements of earlier releases
 
 [Performance](../docs/performance.md) has the figures of today's release. A **goal** is a target that the project set itself, and **bold** marks a miss. Runs are listed in
 order, the worse ones too. Unless another command is given, a figure comes from `./shardlog bench scenarios/FILE`, which
@@ -409,3 +409,89 @@ mvn test -pl backends/objects -am -Dtest=LongHistoryTest -Dshards=256 -Dsegments
 | PUTs a second on objects | 150 | 136, 136, 134 |
 | Cores of all nodes | | 17.1, 16.6, 16.4 |
 | Memory of all nodes, GB | 32 | **37** |
+
+## Release 0.7.0
+
+These had 32 cores. From 20,000 writes a second, 0.7.0 started with [profiles](trained-profiles.md) that were trained on the same generator, and that installed nodes did not get. Times are in ms, and **bold** marks a miss.
+
+### 0.7.0: A shop's storefront
+
+`storefront-half.json` has 2 million retail products, six indexers, 100,000 writes and 2,500 queries a second, and a switch to objects and back. **With both rates halved, every check passes in three runs of three:**
+
+| 50,000 writes and 1,250 queries a second | Goal | 0.6.0 | `8ce7bfe9` |
+|---|---|---|---|
+| Worst shard's p99 across its switch to objects | 250 | **500, 264, 324** | 213, 213, 219 |
+| The same, back to brokers | 250 | 205, 198, 246 | 184, 221, 205 |
+| All shards moved to objects, s | | 1.4, 1.1, 1.1 | 1.2, 1.0, 1.2 |
+| Acknowledgement p99 on brokers | 25 | **32, 33, 27** | 21, 23, 22 |
+| Until a price shows, p99 on brokers | 50 | 49, 47, 47 | 36, 31, 40 |
+| Until text is searchable, worst second's p99 | 1,000 | 969, **1,241,** 605 | 629, 570, 556 |
+| Query p99. None failed | 50 | 45, 33, 37 | 26, 25, 31 |
+| Cores of all nodes | | 17.8, 17.8, 17.7 | 11.9, 11.7, 12.1 |
+| Stolen, s | | 19, 66, 10 | 12, 10, 10 |
+
+As written, it fails no query and paces no feed, but **no run passes every check.** At most 3 s were stolen, and 0.6.0's generator ran late twice. This disk slows periodically, [even under plain appends](peak-budget.md#who-writes-in-the-bursts).
+`shop-day.json`, whose products have variants, ran once at `be6eeade`, with 102 s stolen.
+
+| | Goal | 0.6.0 | `8ce7bfe9` | `shop-day.json` |
+|---|---|---|---|---|
+| Worst shard's p99, to objects | 250 | **12,650, 14,556, 410** | **268, 267,** 246 | **430** |
+| The same, back | 250 | **11,525, 16,200, 475** | 227, 199, 218 | 240 |
+| Acknowledgement p99 on brokers | 25 | **2,218, 7,606, 517** | **98, 31, 148** | **121** |
+| Until a price shows | 50 | **2,286, 3,736, 2,226** | **60,** 48, **101** | **92** |
+| Until text is searchable | 1,000 | **7,156, 13,214, 3,306** | 652, 669, **1,472** | **2,765** |
+| Query p99 | 50; 80 | **Infinite twice, 759** | **76,** 43, **220** | **859** |
+| Failed queries, % | None | **4.1, 5.3, 0.8** | None | **0.5** |
+| Cores of all nodes | 12 | **23.4, 23.3, 23.5** | **17.4, 17.8, 18.3** | **18.6** |
+
+### 0.7.0: The switch, in the whole database
+
+`whole-database.json` has 256 shards, and 100,000 writes and 1,000 queries a second of simple documents. `b1ee728` is the first version that did this job. It synced less before an acknowledgement, and did not copy the brokers' log to the bucket.
+
+| | Goal | `b1ee728` | `0ff1edf6` |
+|---|---|---|---|
+| Worst shard's p99 across its switch to objects | 400 | 306, 275, 354 | 268, 211, 230 |
+| The same, back to brokers | 400 | 228, 199, 200 | 203, 215, 241 |
+| Acknowledgement p99 on brokers | 25 | **28,** 24, **30** | **55, 75, 74** |
+| The same on objects | 300 | 227, 223, **1,060** | 220, 217, 218 |
+| Query p99 | 100 | **189,** 85, **413** | 64, 34, 28 |
+| Failed queries, % | None | **1.5, 0.09, 0.6** | None |
+| PUTs a second on objects | 150 | 141, 141, 141 | **164, 185, 202** |
+| Cores of all nodes | | 18.2, 17.3, 18.2 | 11.4, 10.9, 10.8 |
+| Stolen, s | | 86, 1, 3 | 7, 1, 0 |
+
+### 0.7.0: The log alone
+
+`log-path.json` and `peak-switch.json` write 400,000 records of 500 bytes a second to 256 shards. The host was busy, and 0.6.0's generator ran late in its last two runs of the first and its second of the other.
+BookKeeper had three bookies, with a synced journal and two acknowledgements. Its cores leave out its client's 2.6, which does some of a writer's work.
+
+| | Goal | 0.6.0 | `0ff1edf6` | BookKeeper |
+|---|---|---|---|---|
+| Acknowledgement p50 on brokers | 5 | **18, 1,174, 1,816** | **14, 15, 20** | 6.2, 7.1, 15 |
+| Its p99 | 15 | **468, 8,126, 10,469** | **33, 54, 125** | 47, 43, 377 |
+| Cores of all nodes | 5 | **8.7, 9.2, 8.2** | **6.8, 6.4, 6.8** | 4.7, 4.8, 4.4 |
+| Stolen, s | | 57, 92, 153 | 50, 59, 88 | |
+| Worst shard's p99 across its switch to objects | 250 | **337, 604, 364** | **282, 283, 338** | |
+| The same, back to brokers | 250 | **317, 524, 414** | **302, 375, 350** | |
+| The same on objects with no switch | | 270, none, 274 | 363, 343, 363 | |
+
+A quieter host (6 s stolen, `600e65ad`) gave a p50 of **19** and a p99 of **36.** On one, 0.6.0 has had 11 to 13 and 30 to 39, so only the saving in cores is sure.
+An idle cluster of 18 nodes without indexers takes 0.67, **0.72 and 0.94** cores, against a goal of 0.7. 0.6.0, running beside it, took 0.86, 0.87 and 1.19.
+
+[The bill](../docs/operating/bill.md) has the costs on either backend.
+
+### 0.7.0: Overload and outages
+
+Each result lists its runs, one to three, at `600e65ad`, `0ff1edf6` or `be6eeade`. They lack the release's last fixes. **Only the first two files pass.**
+
+| File | Event | Result |
+|---|---|---|
+| `search-flood.json` | One token floods with dear searches | The others' p99 rose from about 11 to 14, 26 and 24. None failed |
+| `write-burst.json` | Six times the writes | Nothing was paced, and the longest write took 23, 22 and 22 |
+| `worst-day.json`, 509 s stolen | Six faults in mid-switch | The longest writes took 974, 260, 669, 801 and, in the store's brownout, **1,014,** against 1,000. With seals held for 3 s, 3,920 |
+| `three-failures.json` | Held seals, a paused writer and dead coordinators | The longest write took **10.2 and 9.8 s,** against 5 ([hang-1614](bugs/hang-1614.md)) |
+| `flood-switch.json` | Feeds send all they can | No query failed, but their p99 rose **4.3 times,** against 2. The worst shard had 123 |
+| `zone-at-peak.json` | A zone dies in mid-switch, and returns | Its death failed no query. **Its return failed 0.7% of the run's,** and the longest write took **2.7 s** |
+| `query-overload.json` | Three times the searches that can be served | **66%** of the best goodput, against 90. The generator's open queries reached their cap, and **prices took up to 20 s** to show |
+| `search-overload.json` | 10,000 searches a second | 88% of the best goodput, and prices took **1,483** at p99. With indexers told of four cores, 94% and **273,** and refusals took **110** |
+| `cold-indexer.json` | In a reload, one copy loses its disk, and then the other is paused | The first served again after **102 and 82 s,** against 15, so **27 and 14% of the queries failed** |

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+These runs are of 0.7.0. [0.8.0's](full-size-0.8.md) follow them.
+
 One machine cannot say what 40 writers cost the metadata, what a search of 16 partitions waits for, or what crosses zones. So three runs of `storefront-peak.json` asked, in turn:
 
 1. Does it hold on at most 400 cores of indexers, where [earlier runs](full-size.md) had 468?
