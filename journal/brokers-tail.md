@@ -92,3 +92,4 @@ It fits a host that writes back its own cache, as [before](peak-budget.md#who-wr
 In the least starved run, the seconds' p99 was 19 to 29 ms in 23 of the 25 sampled seconds before the stall. A real disk was not tried.
 
 **The run with indexers in memory broke one of `bench`'s promises, and the script did not keep which.** From second 42 its acknowledgements took up to 11 s while the disk's queue was short. It was the most starved run, and one promise is that the generator keeps time, but that is a guess.
+A later run at `c388aa28`, beside 44 busy loops for 70 s, waited up to 57 s and broke that promise alone.

@@ -83,6 +83,14 @@ A replica is now looked up once for each state. With 146 members and 12 partitio
 | After, with the gateway's first patience | The same, which it had served | 4,600 to 5,600 | 110 to 280 | **Eight with under 1,300** |
 | After, with the bound of 256 reads, and a surge from 1.25 times | The same | 4,300 to 6,000 | 160 to 330 | **Five with under 1,000** |
 
+On 32 cores the scenario then ran twice with each build, in turn. The generator ran late in all four, and out of descriptors in the first. **These do not show the newer build to be worse.**
+
+| | `a9a11ced` | `c388aa28` |
+|---|---|---|
+| Best goodput a second; its share in the overload, % | 15,000, 12,000; 10, 55 | 11,600, 11,800; 59, 60 |
+| Acknowledgements' p99, ms | 1,330, 511 | 53, 184 |
+| Until a price shows, p99, s | 7.3, 9.7 | 8.1, 9.2 |
+
 - **A steep first overload collapses for some seconds, before and after.** The Java client stops counting requests that a live node has left unanswered for 250 ms, so its connections are then unbounded. In the last two rows the generator ran out of descriptors.
   The gateway's patience at first ended only at a turn of a second, which probably made that longer. Bounding those connections was not tried.
 - **Refusals are slower on shared cores,** also with no patience. The likely cause is that workers no longer leave cores idle for the gateways' loops and the generator. It was not isolated.
