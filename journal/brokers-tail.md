@@ -91,5 +91,5 @@ No thread's bytes rise in every stall: the store's were level or fell in three o
 It fits a host that writes back its own cache, as [before](peak-budget.md#who-writes-in-the-bursts), which cannot be seen from inside. Fewer bytes may put it off: the run without the store's writes had none, though one second's p99 was 136 ms for another reason, which was not found.
 In the least starved run, the seconds' p99 was 19 to 29 ms in 23 of the 25 sampled seconds before the stall. A real disk was not tried.
 
-**The run with indexers in memory broke one of `bench`'s promises, and the script did not keep which.** From second 42 its acknowledgements took up to 11 s while the disk's queue was short. It was the most starved run, and one promise is that the generator keeps time, but that is a guess.
+**The run with indexers in memory broke one of `bench`'s promises, and the script did not keep which.** From second 42 its acknowledgements took up to 11 s while the disk's queue was short. It was the most starved run, and one promise is that the generator keeps time, but that is a guess. A repeat, starved for 5 s, kept every promise and had no stall up to second 51.
 A later run at `c388aa28`, beside 44 busy loops for 70 s, waited up to 57 s and broke that promise alone.

@@ -102,3 +102,17 @@ It had no options but the heaps, and took 166 core-hours. It kept every promise,
 
 - That starved writers still set the worst shard. The first run had none, and moves set it.
 - That halving the answers would free the tunnels. Indexers' machines spent 11% on them in place of 12, and writers' 32 in place of 34. The packets stayed as many.
+
+## On one machine
+
+[The manual](../docs/performance.md) has the three runs of `eb24298e`, each in turn with an older build. The aims were to hold in all three.
+
+| Aim, in ms | Runs | Held in | What stands in the way |
+|---|---|---|---|
+| `storefront-half.json`: the worst shard, 250 | 206, 349, 310 | One | It has 203 to 212 with no switch. In earlier runs the first second on objects added 50: [code that is still cold](warm-start.md#what-still-stands-in-the-way), on 25 busy cores of 32. These two misses were not traced |
+| Its acknowledgements on brokers, 50 | 1,444, 79, 98 | None | [The shared disk's stalls](brokers-tail.md#the-stall-before-the-switch). With all data in memory `a9a11ced` had 22, and with `archive=off` 27 |
+| Its queries, 80, and none fails | 291, 72, 77 | Two | The same stalls: members' loops then wait for the disk, and every read waits for those |
+| `whole-database.json`: acknowledgements no worse than `b1ee728`'s | 1,825, 26, 122, against 19, 26, 24 | One | The same disk. In memory `a9a11ced` had 15 |
+| `peak-switch.json`: the worst shard with no switch no worse than 0.6.0's | None, 222, 226, against none, 526, 295 | Two | In the first pair both builds stalled for seconds, and neither reported the figure |
+
+In three of the first runs the disk's queue reached 31 to 42, and older builds were as bad in the runs beside them. **That does not rule out that the new build's stalls are partly its own,** for instance from later write-back. Two of those runs moved shards unordered 830 and 128 times.

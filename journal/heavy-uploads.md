@@ -65,7 +65,7 @@ Objects that do not ride cost a reader that has no window twice the GETs.
 ## Packing
 
 Compaction got, put and read back a round of some 70 MB at once, and ran two rounds. While its service uploads, it now spaces those requests to pack twice as fast as the log grows, and at least 22 MB/s.
-In `PackingPaceTest`, with 20 MB/s on a link of 250, the longest wait during packing fell from 480 ms to 200. Nothing was run at full size.
+In `PackingPaceTest`, with 20 MB/s on a link of 250, the longest wait during packing fell from 480 ms to 200. [At full size](full-size-0.8.md#after-at-98ba7497) it ran only with all other changes.
 
 ## The lead-in
 

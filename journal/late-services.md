@@ -71,4 +71,4 @@ A writer that runs for 10 ms in every 160 is not found on brokers, and keeps wri
 
 ## What stands in the way
 
-A move begins only after 2.25 usual waits. At full size those are 160 to 200 ms, so a write that meets a hiccup will take 500 to 600. The rest is the usual wait itself. None of this has run on many machines.
+A move begins only after 2.25 usual waits. At full size those are 160 to 200 ms, so a write that meets a hiccup will take 500 to 600. The rest is the usual wait itself. [On many machines](full-size-0.8.md#what-stands-in-the-way), four of 15 such moves took longer than that, and fell back.
