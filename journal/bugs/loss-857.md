@@ -14,8 +14,10 @@ The claims of 0.6.0 name no token either, so this covers the upgrade to 0.7.0. I
 
 **Cost.** Where several tokens may write, an ordinary resend across the upgrade gets that 500 and not its first items. A gateway asks each shard once whether it has such claims, and makes two more trips for each keyed request while it has.
 
-**What is left.** A claim is joined where only one token can have made it. Release 0.2.0 recorded no revocations, so a token that it revoked is overlooked. Those bytes are the same as in [wrong-15](wrong-15.md), whose resend must get its first answer. `TenantsTest.theClaimOfATokenThatVanishedIsNotJoined` is expected to fail.
+**A claim of 0.2.0 is never joined.** A later claim is joined where only one token can have made it. Release 0.2.0 recorded no revocations, so a token that it revoked was overlooked, and the cluster's token joined its claim.
+Those bytes are the same as in [wrong-15](wrong-15.md), and we had held that its resend must get its first answer. But "unknown" is true of both, and the first answer of only one.
+So a resend across the upgrade from 0.2.0 gets the 500 even with one token, and the code that rebuilt that release's hashes is deleted.
 
-**Test.** `TenantsTest.aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires` and `aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey`.
+**Tests.** `TenantsTest.aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires`, `aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey`, and `OwnerlessClaimsTest`.
 
 **Tried by** a tester, a model, on real processes. Across the upgrade from 0.6.0, a scope's only token got its first items, and one with a rival got 500, also after the rival was revoked. The cluster's token gets 500 as soon as any named token may write.

@@ -19,4 +19,4 @@ A 503 would be worse: clients would resend until the key expired, and the reques
 A gateway now reads a claim that is older than its own start, and answers with term 1 if an earlier release logged it. If the claim cannot be read, it gives the index's own term, which is valid too.
 `KeyClaimsTest` checks the reading; only that case, on real processes, checks the whole.
 
-**Since 0.7.0** only the alias's present index is tried. An earlier release's claim names no token, so unless only one can have made it, its resend is told that the outcome is unknown ([loss-857](loss-857.md)).
+**Since 0.8.0** every resend under a claim of 0.2.0 is told that the outcome is unknown, and nothing is logged. The claim names no token, and that release recorded no revocations ([loss-857](loss-857.md)).

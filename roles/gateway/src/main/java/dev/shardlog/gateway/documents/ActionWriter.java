@@ -322,7 +322,7 @@ final class ActionWriter {
         return Done.DONE;
     }
 
-    static String indexOf(ClusterState state, String name) {
+    private static String indexOf(ClusterState state, String name) {
         return requireNonNullElse(Names.writeIndex(name, Names.of(state, name).targets()), name);
     }
 
@@ -373,7 +373,7 @@ final class ActionWriter {
                         .until(deadlineOf(request))
                         .run(request.bytes(), () -> {
                             OwnerlessClaims.requireOwn(state, key, claim.producer(), first);
-                            OwnerlessClaims.requireSameActions(state, items, first);
+                            OwnerlessClaims.requireSameActions(items, first);
                             return state;
                         }))
                 .thenCompose(state -> writeClaimed(

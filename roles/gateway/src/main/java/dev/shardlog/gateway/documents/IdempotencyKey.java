@@ -67,26 +67,22 @@ record IdempotencyKey(String sha256, Principal caller) {
 
     /** Names stay as they were given, so that a resend after a swap of an alias is the same request. */
     static String digestOf(List<Item> items) {
-        return digestOf(items, name -> name);
-    }
-
-    static String digestOf(List<Item> items, UnaryOperator<String> naming) {
-        return digestOf(Bytes.newSha256(), items, naming);
+        return digestOf(Bytes.newSha256(), items);
     }
 
     /** As release 0.6.0 made it. */
     static String markedDigestOf(List<Item> items) {
         MessageDigest digest = Bytes.newSha256();
         digest.update((byte) 1);
-        return digestOf(digest, items, name -> name);
+        return digestOf(digest, items);
     }
 
-    private static String digestOf(MessageDigest digest, List<Item> items, UnaryOperator<String> naming) {
+    private static String digestOf(MessageDigest digest, List<Item> items) {
         for (Item item : items) {
             Action action = item.action;
             for (byte[] part : List.of(
                     action.verb().label.getBytes(UTF_8),
-                    naming.apply(action.name()).getBytes(UTF_8),
+                    action.name().getBytes(UTF_8),
                     requireNonNullElse(action.id(), "").getBytes(UTF_8),
                     action.conditions().encode(),
                     action.doc())) {

@@ -27,23 +27,19 @@ final class OwnerlessClaims {
                 .anyMatch(token -> new IdempotencyKey(key.sha256(), token)
                         .ownerlessClaims()
                         .contains(claim));
-        if (hasRival || Revocation.mayHaveHappenedSince(state, first.timestamp() - MARGIN_MICROS)) {
+        // Release 0.2.0 recorded no revocations, so a token that has vanished may have made its claim.
+        if (hasRival
+                || first.rules() == LogRecord.FIRST_RULES
+                || Revocation.mayHaveHappenedSince(state, first.timestamp() - MARGIN_MICROS)) {
             throw KeyClaims.unknown(
                     "this " + IdempotencyKey.HEADER + " was used before the upgrade, by a token that is not on record");
         }
     }
 
-    /** Release 0.2.0 hashed the index behind an alias and kept no history of aliases, so its claim may be for these actions anyway. */
-    static void requireSameActions(ClusterState state, List<Item> items, LogRecord first) {
+    static void requireSameActions(List<Item> items, LogRecord first) {
         String claimed = KeyClaims.digestIn(first);
-        if (claimed.equals(IdempotencyKey.digestOf(items))
-                || claimed.equals(IdempotencyKey.markedDigestOf(items))
-                || claimed.equals(IdempotencyKey.digestOf(items, name -> ActionWriter.indexOf(state, name)))) {
-            return;
+        if (!claimed.equals(IdempotencyKey.digestOf(items)) && !claimed.equals(IdempotencyKey.markedDigestOf(items))) {
+            throw KeyClaims.conflict();
         }
-        throw first.rules() > LogRecord.FIRST_RULES
-                ? KeyClaims.conflict()
-                : KeyClaims.unknown("release 0.2.0 took this " + IdempotencyKey.HEADER
-                        + ", either for another request, or for this one while its alias had another index");
     }
 }

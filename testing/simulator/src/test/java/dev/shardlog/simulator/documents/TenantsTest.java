@@ -146,37 +146,6 @@ class TenantsTest {
         assertOutcomeIsUnknown(till);
     }
 
-    /** Release 0.2.0 hashed the index behind an alias. */
-    @Test
-    void aClaimForAnIndexIsJoinedThroughItsAlias() {
-        http.await("PUT /a", "{\"aliases\":{\"a-live\":{}}}");
-        String till = token("till", "a*");
-        EarlierClaims.log(scene.world, scene.cluster, "order-1", "a*", EARLIER_DIGEST);
-
-        Http.Answer first = send(till, "POST /a-live/_doc", SALE);
-        assertThat(first.status()).isEqualTo(201);
-        assertThat(send(till, "POST /a-live/_doc", SALE).json()).isEqualTo(first.json());
-    }
-
-    /** Release 0.2.0 revoked a token like this, with no record. */
-    @Test
-    @KnownBug(id = "loss-857", failsWith = "the answer to another token")
-    void theClaimOfATokenThatVanishedIsNotJoined() {
-        token("till", null);
-        EarlierClaims.log(scene.world, scene.cluster, "order-1", "", EARLIER_DIGEST);
-        scene.world.await(scene.cluster
-                .attach("earlier-release")
-                .metadata()
-                .commit(new Command.Put(Map.of(), Map.of(), List.of(Revocation.PREFIX + "till"))));
-        scene.runMillis(500);
-
-        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
-        http.deliver("writer-1", "POST /a/_doc", SALE, Http.keyed("order-1"), answer::complete);
-        assertThat(scene.world.await(answer).status())
-                .as("the answer to another token")
-                .isEqualTo(500);
-    }
-
     @Test
     void aTokenOfARevokedOnesNameScrollsOnlyWhatItMayName() {
         http.await("PUT /a", "{\"aliases\":{\"live\":{}}}");
