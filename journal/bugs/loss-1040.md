@@ -1,6 +1,6 @@
 # loss-1040: after the cluster's date is set back, a later write can still choose a new field's type
 
-**Fixed** from level 5, but for [loss-1620](loss-1620.md). **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
+**Fixed** from level 5, and [its rest](loss-1620.md) from level 6. **Found by** a developer, a model, while fixing [loss-1001](loss-1001.md), and shown in simulation. A tester, a model, showed it on real processes, and without a takeover.
 
 **How it showed.** Every clock is set back. Of two unapplied writes that give one new field different types, the later can win. The earlier is then rejected, on record.
 After a step of 120 s, that was 7 of 100 pairs with no other fault, 12 of 40 with the indexers paused, and 17 of 40 after a takeover as well. Health was green before the takeover.

@@ -33,6 +33,7 @@ public sealed interface Command
                 ArchiveCommand,
                 MemberCommand,
                 OrderCommand,
+                OrderRestart,
                 CopyCommand,
                 ChainCommand,
                 ConsumerCommand,

@@ -116,6 +116,9 @@ public interface Metadata {
         return Long.MIN_VALUE;
     }
 
+    /** Takes another node's {@link #heardOrderMicros}. */
+    default void hearOrder(long orderMicros) {}
+
     /** Exchanges that time with the writers and the sources of clocks. It waits only briefly for one that is silent, and never fails. */
     default CompletableFuture<Done> shareOrder() {
         return Done.now();

@@ -142,7 +142,7 @@ public final class Writer {
         this.hints = new PlacementHints(loop, metadata, backends, shards);
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
-        this.order = new OrderKeeper(loop, metadata);
+        this.order = new OrderKeeper(loop, network, metadata, presence.name());
         this.pacer = new FeedPacer(loop, network, metadata, shards);
         this.budget = new WriteBudget(shards, contacts, new PlaceTrials(loop, backends), tuning.unreleasedBytes());
         this.intake = new Intake(loop, metadata, shards, budget, pacer, tuning);
@@ -171,6 +171,7 @@ public final class Writer {
                         1 + append.entries().length / CALLER_BYTES, intake.append(aliases.screened(append), early)));
         new DetourServer(served, metadata, contacts, presence.name()).serve();
         aliases.serve(served);
+        order.serve(served);
         served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
         served.serve(Fetch.class, tails::fetch);
         served.serve(ConfirmTails.class, tails::confirm);

@@ -194,6 +194,19 @@ class ModelTest {
         assertThat(search(MODEL.resolveSibling(model), definition, "-O0")).contains("assertion violated");
     }
 
+    @Test
+    void theOrderStartsAgainOnlyWhenNobodyLogsByTheLast() throws Exception {
+        assertThat(search(MODEL.resolveSibling("order.pml"), "ALL_GUARDS", "-O0"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_CENSUS", "WITHOUT_EPOCHS", "WITHOUT_WITHDRAWAL", "REACH_RESTART"})
+    void thatStartNeedsEachGuard(String definition) throws Exception {
+        assertThat(search(MODEL.resolveSibling("order.pml"), definition, "-O0")).contains("assertion violated");
+    }
+
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {
         return search(MODEL, definitions, optimisation);
     }

@@ -148,6 +148,10 @@ public final class ClusterClock {
         return order.nowMicros();
     }
 
+    void hearOrder(long orderMicros) {
+        order.hear(orderMicros);
+    }
+
     /** Other writers would otherwise hear of a jump only after two rounds of readings. */
     CompletableFuture<Done> shareOrder() {
         ClusterState known = state.get();

@@ -290,6 +290,11 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
+    public void hearOrder(long orderMicros) {
+        clock.hearOrder(orderMicros);
+    }
+
+    @Override
     public CompletableFuture<Done> shareOrder() {
         return clock.shareOrder();
     }

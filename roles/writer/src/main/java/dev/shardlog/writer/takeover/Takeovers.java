@@ -118,8 +118,7 @@ public final class Takeovers {
             return;
         }
         if (!metadata.knowsTime() || !order.learn()) {
-            owned.waitFor("other nodes' clocks, to learn the cluster's time");
-            loop.schedule(PAUSE, () -> takeOver(owned));
+            awaitOrder(owned);
             return;
         }
         ClusterState state = metadata.state();
@@ -131,9 +130,7 @@ public final class Takeovers {
         loop.when(
                 Done.now()
                         .thenCompose(begun -> {
-                            claim(owned, owned.wantedBytes);
-                            Takeover takeover =
-                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
+                            Takeover takeover = prepare(owned, chain);
                             return chain.isRebuilding()
                                     ? witnesses
                                             .lastStart(owned.number)
@@ -144,17 +141,42 @@ public final class Takeovers {
                                 ? completedFuture(found)
                                 : askWitnesses(owned, found, wasInDoubt).thenApply(none -> found)),
                 found -> resume(owned, found),
-                failure -> {
-                    LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+                failure -> tryAgain(owned, failure));
+    }
+
+    private void awaitOrder(OwnedShard owned) {
+        owned.waitFor(order.awaited());
+        Chain chain = metadata.state().shard(owned.number).chain();
+        if (chain.isRebuilding() || !order.wantsSeal(owned.number, owned.epoch)) {
+            loop.schedule(PAUSE, () -> takeOver(owned));
+            return;
+        }
+        // Only a whole takeover finds every segment that the last owner may write to.
+        loop.when(
+                Done.now().thenCompose(begun -> prepare(owned, chain).run()),
+                found -> {
                     tables.release(owned);
-                    owned.waitFor(failure.getMessage());
-                    recordShortfall(owned, failure);
-                    pausing++;
-                    loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : pause(owned), () -> {
-                        pausing--;
-                        takeOver(owned);
-                    });
-                });
+                    order.noteSeal(owned.number, owned.epoch);
+                    takeOver(owned);
+                },
+                failure -> tryAgain(owned, failure));
+    }
+
+    private Takeover prepare(OwnedShard owned, Chain chain) {
+        claim(owned, owned.wantedBytes);
+        return new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
+    }
+
+    private void tryAgain(OwnedShard owned, Failure failure) {
+        LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+        tables.release(owned);
+        owned.waitFor(failure.getMessage());
+        recordShortfall(owned, failure);
+        pausing++;
+        loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : pause(owned), () -> {
+            pausing--;
+            takeOver(owned);
+        });
     }
 
     private void recordShortfall(OwnedShard owned, Failure failure) {

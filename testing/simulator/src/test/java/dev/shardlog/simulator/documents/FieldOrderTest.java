@@ -7,18 +7,19 @@ import dev.shardlog.broker.SealSegment;
 import dev.shardlog.broker.SealShard;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.OrderCeiling;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.ClusterClock.ReadClock;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -210,7 +211,6 @@ class FieldOrderTest {
     }
 
     @Test
-    @KnownBug(id = "loss-1620", failsWith = "the documents")
     void alsoIfEveryNodeThatRemembersTheOrderIsCutOffFromThoseThatRestart() {
         String kept = cluster.state().shard(0).owner();
         int other = cluster.state().shards().stream()
@@ -239,6 +239,50 @@ class FieldOrderTest {
         });
         cluster.awaitGreen();
         assertThat(count()).as("the documents").isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"its shard is sealed", "it answers", "it is declared lost"})
+    void writersThatRestartWaitForOneThatMayStillLogUntil(String end) {
+        String kept = cluster.state().shard(0).owner();
+        int other = cluster.state().shards().stream()
+                .filter(shard -> !shard.owner().equals(kept))
+                .findFirst()
+                .orElseThrow()
+                .number();
+        String restarted = cluster.state().shard(other).owner();
+        send(Write.upsert("shop", idIn(0), "{}"));
+        Wires.Rule unread = keepUnsealed(0);
+        List<String> others = cluster.names(Role.METADATA, Role.WRITER, Role.INDEXER, Role.COORDINATOR).stream()
+                .filter(name -> !name.equals(kept))
+                .toList();
+        Wires.Rule cut = world.wires()
+                .drop(message -> message.request() instanceof ReadClock
+                        ? others.contains(message.from()) != others.contains(message.to())
+                        : List.of(message.from(), message.to()).contains(kept)
+                                && (others.contains(message.from()) || others.contains(message.to())));
+        others.forEach(name -> cluster.node(name).kill());
+        others.forEach(cluster::reboot);
+
+        CompletableFuture<?> sent = producer.append(List.of(Write.upsert("shop", idIn(other), "{}")));
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(sent).as("a write by a new time").isNotDone();
+        assertThat(cluster.condition(restarted).waitingFor())
+                .contains(kept + " to answer or be declared lost, or for the seals of shards [0]");
+
+        switch (end) {
+            case "its shard is sealed" -> unread.lift();
+            case "it answers" -> cut.lift();
+            default -> {
+                cluster.node(kept).kill();
+                long run = cluster.state().members().get(kept).incarnation();
+                world.await(cluster.attach("admin-2")
+                        .metadata()
+                        .commit(new MemberCommand.Judge(kept, run, Liveness.LOST)));
+            }
+        }
+        world.runUntil(Duration.ofSeconds(10), "the write", sent::isDone);
+        assertThat(sent).isCompleted();
     }
 
     @Test
