@@ -42,10 +42,15 @@ public interface Bucket {
     /**
      * One of the ways to the store.
      *
+     * @param address tells this bucket at this endpoint from others; empty if nothing does
      * @param alone the bucket as this endpoint shows it
      * @param use says whether other calls may take it. While no endpoint may, they take any
      */
-    record Endpoint(String name, Bucket alone, Consumer<Boolean> use) {}
+    record Endpoint(String name, String address, Bucket alone, Consumer<Boolean> use) {
+        public Endpoint(String name, Bucket alone, Consumer<Boolean> use) {
+            this(name, "", alone, use);
+        }
+    }
 
     CompletableFuture<Done> put(String key, byte[] contents);
 

@@ -47,9 +47,13 @@ public record BucketConfig(
         return renewals == null ? this : renewals.get();
     }
 
+    boolean isBundled() {
+        return name.equals(BUNDLED) && keys != null && keys.accessKey().equals(BUNDLED);
+    }
+
     /** Whether the store is the bundled one, or is on this machine. A proxy is no way to either. */
     boolean isInternal() {
-        return (name.equals(BUNDLED) && keys != null && keys.accessKey().equals(BUNDLED))
+        return isBundled()
                 || endpoints.stream()
                         .allMatch(endpoint -> endpoint.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]"));
     }

@@ -65,6 +65,15 @@ final class BucketSharers {
                 });
     }
 
+    /** Whether a node with a proved bucket sees what this one has just put. */
+    CompletableFuture<Boolean> isVouchedFor() {
+        List<Address> asked = others.get();
+        return asked.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : fresh.isMissedBy(key -> ask(asked, key, false, new ArrayList<>()), true)
+                        .thenApply(missed -> !missed);
+    }
+
     /** Whether every other node that is up says that it finds an object. */
     CompletableFuture<Boolean> allFind(String key) {
         return Futures.all(others.get().stream()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node uses a bucket for, and with whom.
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
  * @param expected prefixes of which one must have a key, if there are any, for a bucket to get its first label
  * @param trialPeriod the time between trials, each of which costs a few small requests
  * @param wasLeft asks the {@link MoveMarks}, before a bucket gets its first label
+ * @param addresses holds the {@link BucketAddresses}; null if a copy elsewhere can lack nothing that was confirmed to a client
  */
 public record BucketUse(
         Register record,
@@ -28,8 +30,9 @@ public record BucketUse(
         String dataPrefix,
         Supplier<List<String>> expected,
         Duration trialPeriod,
-        Supplier<CompletableFuture<Boolean>> wasLeft) {
-    /** For a use that is as old as the cluster, so that every move carries its label. */
+        Supplier<CompletableFuture<Boolean>> wasLeft,
+        @Nullable Register addresses) {
+    /** For a use that is as old as the cluster, so that every move carries its label, and whose data can be made again. */
     public BucketUse(
             Register record,
             Register marks,
@@ -46,6 +49,7 @@ public record BucketUse(
                 dataPrefix,
                 expected,
                 trialPeriod,
-                () -> CompletableFuture.completedFuture(false));
+                () -> CompletableFuture.completedFuture(false),
+                null);
     }
 }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * But no data is put, or confirmed, unless the store's lifecycle rules are known to leave it alone.
  *
  * <p>A copy has the label too. So a run also starts only if its {@link ProvedEndpoints} and its {@link BucketSharers} see
- * the same objects. Its first put of data needs the latest of the {@link BucketMarks}, and renews the label.
+ * the same objects, at one of the {@link BucketAddresses}. Its first put of data needs the latest of the {@link BucketMarks}, and renews the label.
  */
 public final class CheckedBucket implements Bucket {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedBucket.class);
@@ -56,6 +56,7 @@ public final class CheckedBucket implements Bucket {
     private final ProvedEndpoints endpoints;
     private final BucketSharers sharers;
     private final BucketMarks marks;
+    private final @Nullable BucketAddresses addresses;
     private final Awakening awakening;
     private final BucketUse use;
     private final Presence presence;
@@ -98,6 +99,8 @@ public final class CheckedBucket implements Bucket {
         this.sharers = new BucketSharers(loop, network, fresh, use.sharers());
         this.label = new BucketLabel(loop, store, use, endpoints);
         this.marks = new BucketMarks(loop, store, label, use, presence.name());
+        this.addresses =
+                use.addresses() == null ? null : new BucketAddresses(store, use.addresses(), label, endpoints, sharers);
         this.awakening = new Awakening(loop, use, sharers);
         this.trial = new BucketTrial(loop, store, presence.name());
         network.serve(
@@ -291,12 +294,15 @@ public final class CheckedBucket implements Bucket {
 
     private CompletableFuture<String> verifyLabel() {
         return label.verify()
-                .thenCompose(key -> compareOnce().thenApply(same -> key))
+                .thenCompose(key -> compareOnce(key).thenApply(same -> key))
                 .whenComplete((key, error) -> {
                     labelMissed = error != null;
                     if (error == null) {
                         standing = Standing.PROVED;
                         loop.detach(label.prepare());
+                        if (addresses != null) {
+                            loop.detach(addresses.note());
+                        }
                     } else if (!Failure.of(error).isTransient()) {
                         if (standing == Standing.PROVED && nextRound != null) {
                             // One stray refusal must not close the bucket for a whole period.
@@ -309,12 +315,13 @@ public final class CheckedBucket implements Bucket {
                 });
     }
 
-    private CompletableFuture<?> compareOnce() {
+    private CompletableFuture<?> compareOnce(String labelKey) {
         return compared || label.isFirst()
                 ? Done.now()
                 : endpoints
                         .requireOneBucket()
                         .thenCompose(one -> sharers.requireSameBucket(true))
+                        .thenCompose(same -> addresses == null ? Done.now() : addresses.requireKnown(labelKey))
                         .thenRun(() -> compared = true);
     }
 

@@ -78,6 +78,22 @@ final class ProvedEndpoints {
         return ways.stream().anyMatch(way -> way.used);
     }
 
+    List<String> addressesInUse() {
+        return addressesOf(ways.stream().filter(way -> way.used));
+    }
+
+    List<String> unrefusedAddresses() {
+        return addressesOf(ways.stream().filter(way -> way.refusal == null));
+    }
+
+    private static List<String> addressesOf(Stream<Way> some) {
+        return some.map(way -> way.endpoint.address())
+                .filter(address -> !address.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** What is wrong with the first endpoint that has been refused. */
     Optional<Failure> refusal() {
         return ways.stream().flatMap(way -> Stream.ofNullable(way.refusal)).findFirst();

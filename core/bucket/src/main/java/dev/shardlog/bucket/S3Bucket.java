@@ -291,6 +291,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         return IntStream.range(0, config.endpoints().size())
                 .mapToObj(endpoint -> new Endpoint(
                         config.endpoints().get(endpoint).toString(),
+                        config.isBundled()
+                                ? "the bundled store"
+                                : config.addresses().get(endpoint),
                         new AtEndpoint(endpoint),
                         used -> steering.setBarred(endpoint, !used)))
                 .toList();

@@ -50,6 +50,8 @@ public enum ValueKey {
     FORMER_LABELS("former-labels/", Trait.OF_THESE_NODES),
     @Since(BundledStore.LEVEL)
     BUNDLED_ADDRESSES("bundled-addresses", Trait.OF_THESE_NODES),
+    @Since(6)
+    BUCKET_ADDRESSES("bucket-addresses/", Trait.OF_THESE_NODES),
     BUCKET_MARKS("marks/", Trait.OF_THESE_NODES),
     EXPIRING_BUCKETS("expiring-buckets/", Trait.OF_THESE_NODES),
     ACCEPTED_LOSSES("accepted-losses/", Trait.OF_THESE_NODES),

@@ -18,6 +18,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.AddressRecord;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
@@ -146,7 +147,8 @@ public final class SimRoles {
                         ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                         ObjectLog.TRIAL_PERIOD,
-                        new MoveMarks(node, bucket.view(node, root))::wasLeft));
+                        new MoveMarks(node, bucket.view(node, root))::wasLeft,
+                        new AddressRecord(metadata, backend)));
         RecoverableBucket recoverable = new RecoverableBucket(
                 node,
                 metadata,

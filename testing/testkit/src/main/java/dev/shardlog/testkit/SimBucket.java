@@ -95,6 +95,7 @@ public final class SimBucket {
     private final Set<String> blind = new HashSet<>();
     private @Nullable String silentRule;
     private int endpoints = 1;
+    private String address = "";
     private Predicate<String> mayBeReplaced = key -> false;
     private final Set<Integer> downEndpoints = new HashSet<>();
     private Predicate<Call> isMisread = call -> false;
@@ -181,6 +182,11 @@ public final class SimBucket {
     /** The same for a rule that no answer about an object names, so that a client knows it only once it has asked. */
     public void setSilentRule(@Nullable String rule) {
         silentRule = rule;
+    }
+
+    /** Nodes that start from now on reach the store at this address. With none, nothing tells it from another. */
+    public void setAddress(String address) {
+        this.address = address;
     }
 
     /** Gives the store several endpoints, of which these refuse every request. */
@@ -370,14 +376,14 @@ public final class SimBucket {
         @Override
         public List<Endpoint> endpoints() {
             return endpoints == 1
-                    ? Bucket.super.endpoints()
+                    ? List.of(new Endpoint("the store", address, this, used -> {}))
                     : IntStream.range(0, endpoints).mapToObj(this::endpoint).toList();
         }
 
         private Endpoint endpoint(int number) {
             View alone = new View(node, root);
             IntStream.range(0, endpoints).filter(other -> other != number).forEach(alone.barred::add);
-            return new Endpoint("endpoint " + number, alone, used -> {
+            return new Endpoint("endpoint " + number, address, alone, used -> {
                 var _ = used ? barred.remove(number) : barred.add(number);
             });
         }

@@ -18,6 +18,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.backends.AcceptedLosses;
+import dev.shardlog.cluster.backends.AddressRecord;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.cluster.backends.CommitReplicas;
@@ -189,7 +190,21 @@ public final class BucketMove {
                         ? requireMoved()
                         : requireNoStranger(labels)
                                 .thenCompose(done -> copy().isOneBucket())
-                                .thenCompose(isOne -> isOne && isInUse(labels) ? Done.now() : move(isOne)));
+                                .thenCompose(isOne -> isOne && isInUse(labels) ? addAddresses(labels) : move(isOne)));
+    }
+
+    /** The bucket stays, and its users may take it by the target's addresses. */
+    private CompletableFuture<Done> addAddresses(List<Label> labels) {
+        List<String> addresses = Stream.of(source, target)
+                .flatMap(bucket -> bucket.of(null).endpoints().stream())
+                .map(Bucket.Endpoint::address)
+                .filter(address -> !address.isEmpty())
+                .toList();
+        return Futures.all(labels.stream()
+                        .flatMap(label -> Stream.ofNullable(addresses.isEmpty() ? null : label.backend()))
+                        .map(backend -> retry(() -> new AddressRecord(metadata, backend).add(addresses)))
+                        .toList())
+                .thenApply(all -> Done.DONE);
     }
 
     /** Whether there is no move to cancel. */

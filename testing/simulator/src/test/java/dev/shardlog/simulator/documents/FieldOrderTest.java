@@ -276,9 +276,8 @@ class FieldOrderTest {
             default -> {
                 cluster.node(kept).kill();
                 long run = cluster.state().members().get(kept).incarnation();
-                world.await(cluster.attach("admin-2")
-                        .metadata()
-                        .commit(new MemberCommand.Judge(kept, run, Liveness.LOST)));
+                world.await(
+                        cluster.attach("admin-2").metadata().commit(new MemberCommand.Judge(kept, run, Liveness.LOST)));
             }
         }
         world.runUntil(Duration.ofSeconds(10), "the write", sent::isDone);

@@ -14,35 +14,103 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator copies the bucket while nodes run, and later starts every service on that copy. */
 class LiveCopyTest {
+    private static final String LACKS_MARK = "lacks the cluster's latest mark";
+
     private final Scene scene = new Scene(1, OBJECTS);
     private final SimBucket real = scene.cluster.bucket();
     private final SimBucket copy = new SimBucket(scene.world);
+
+    /** Without this, the copy takes the bucket's place at its address. */
+    private void giveEachAnAddress() {
+        real.setAddress("old-host/log");
+        copy.setAddress("new-host/log");
+        restartOn(real);
+    }
+
+    @Test
+    void aCopyElsewhereThatLacksOnlyTheLastSecondOfALoadIsRefused() {
+        giveEachAnAddress();
+        scene.until("the shard is on objects", () -> scene.open(0).backend().equals(OBJECTS));
+        for (int write = 0; write < 30; write++) {
+            scene.call(0).await();
+        }
+        assertACopyOfNowDoesNotDisplaceTheBucket(31, "has not used it at new-host/log");
+    }
+
+    @Test
+    void aCopyElsewhereFencesNobodyThatIsCutOff() {
+        giveEachAnAddress();
+        List<String> apart = writerAndService();
+        isolate(apart);
+        List<String> others = scene.cluster.names(Role.OBJECT_LOG).stream()
+                .filter(service -> !apart.contains(service))
+                .toList();
+        copy.objects().putAll(real.objects());
+        restartOn(copy, others);
+
+        assertThat(copy.keys("fences/")).isEqualTo(real.keys("fences/"));
+        assertThat(scene.cluster.state().shard(0).isOpen()).isFalse();
+        assertThat(scene.cluster.condition(others.getFirst()).toString()).contains("so it may be a copy");
+    }
+
+    @Test
+    void servicesTakeAnotherAddressOfTheBucketOneByOne() {
+        giveEachAnAddress();
+        real.setAddress("other-host/log");
+        scene.cluster.names(Role.OBJECT_LOG).forEach(service -> restartOn(real, List.of(service)));
+        restartOn(real);
+        assertWritesReachObjects();
+    }
+
+    @Test
+    void anOperatorVouchesForAnAddressThatNoRunningServiceCan() {
+        giveEachAnAddress();
+        scene.call(0).await();
+        scene.runMillis(5000);
+        copy.objects().putAll(real.objects());
+        restartOn(copy);
+
+        Matcher named = Pattern.compile("store any file as ([\\w/-]+)")
+                .matcher(scene.cluster.condition("object-log-1").toString());
+        assertThat(named.find()).as("health names the way out").isTrue();
+        scene.world.await(copy.view(scene.world.start("s3-tool")).put(named.group(1), new byte[1]));
+        assertWritesReachObjects();
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    private void assertWritesReachObjects() {
+        scene.cluster.awaitGreen();
+        scene.until("the shard is on objects", () -> scene.open(0).backend().equals(OBJECTS));
+        scene.call(0).await();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 5000})
     void aCopyThatLacksWritesDoesNotDisplaceTheBucket(int restMillis) {
         scene.call(0).await();
         scene.runMillis(restMillis);
-        assertACopyOfNowDoesNotDisplaceTheBucket(2);
+        assertACopyOfNowDoesNotDisplaceTheBucket(2, LACKS_MARK);
     }
 
-    /** No write waits for a mark, and steady writes get one a second. */
+    /** No write waits for a mark, and steady writes get one a second. The copy is at the bucket's own address. */
     @Test
     @KnownBug(id = "loss-858", failsWith = "lacks the cluster's latest mark")
     void norDoesOneThatLacksOnlyTheLastSecondOfALoad() {
         for (int write = 0; write < 30; write++) {
             scene.call(0).await();
         }
-        assertACopyOfNowDoesNotDisplaceTheBucket(31);
+        assertACopyOfNowDoesNotDisplaceTheBucket(31, LACKS_MARK);
     }
 
-    private void assertACopyOfNowDoesNotDisplaceTheBucket(long writes) {
+    private void assertACopyOfNowDoesNotDisplaceTheBucket(long writes, String refusal) {
         copy.objects().putAll(real.objects());
         scene.call(0).await();
         scene.switchTo(BROKERS);
@@ -51,12 +119,12 @@ class LiveCopyTest {
         scene.order(OBJECTS);
         scene.runMillis(5000);
         scene.until("the write ends", scene.call(0).attempt(Duration.ofSeconds(5))::isDone);
-        assertThat(scene.cluster.condition("object-log-1").toString()).contains("lacks the cluster's latest mark");
+        assertThat(scene.cluster.condition("object-log-1").toString()).contains(refusal);
 
         restartOn(real);
         assertThat(scene.cluster.condition("object-log-1").toString())
                 .as("the only bucket with the second write")
-                .doesNotContain("lacks the cluster's");
+                .doesNotContain("lacks the cluster's", "may be a copy");
         assertThat(scene.verify()).isBetween(writes, writes + 1);
     }
 
@@ -116,7 +184,7 @@ class LiveCopyTest {
         assertThat(write).isCompleted();
     }
 
-    /** To them, the metadata and the other service are down, and writes must then go on. */
+    /** The address leads the others to the copy, and these two still to the bucket. */
     @Test
     @KnownBug(id = "loss-858", failsWith = "acknowledged in the bucket that was left")
     void norDoesOneThatWasCutOff() {

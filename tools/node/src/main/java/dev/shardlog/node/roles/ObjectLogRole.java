@@ -10,6 +10,7 @@ import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.AddressRecord;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
@@ -51,7 +52,8 @@ final class ObjectLogRole {
                             () -> BucketRecord.wasLeft(
                                             metadata.state(), node.bucket().addresses())
                                     ? CompletableFuture.completedFuture(true)
-                                    : host.hasClusterLeftBucket()));
+                                    : host.hasClusterLeftBucket(),
+                            new AddressRecord(metadata, backend)));
             RecoverableBucket bucket = new RecoverableBucket(
                     host.loop(),
                     metadata,
