@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Register;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -58,21 +59,21 @@ final class BucketAddresses {
     }
 
     /** Call it only for a proved bucket. An endpoint that is silent counts, so that a later run may start on it alone. */
-    CompletableFuture<?> note() {
+    CompletableFuture<Done> note() {
+        return label.isKnown()
+                .thenCompose(isCurrent -> isCurrent ? record.read().thenCompose(this::addOwnTo) : Done.now());
+    }
+
+    private CompletableFuture<Done> addOwnTo(Optional<String> value) {
         List<String> own = endpoints.unrefusedAddresses();
-        return record.read()
-                .thenCombine(label.isKnown(), (value, isCurrent) -> {
-                    List<String> known = value.orElse("").lines().toList();
-                    if (!isCurrent || known.containsAll(own)) {
-                        return Done.now();
-                    }
-                    List<String> all = Stream.concat(
-                                    known.stream().filter(address -> !own.contains(address)), own.stream())
-                            .toList();
-                    int dropped = Math.max(0, all.size() - Math.max(MOST_KEPT, own.size()));
-                    return record.replace(value.orElse(null), String.join("\n", all.subList(dropped, all.size())))
-                            .thenApply(present -> Done.DONE);
-                })
-                .thenCompose(noted -> noted);
+        List<String> known = value.orElse("").lines().toList();
+        if (known.containsAll(own)) {
+            return Done.now();
+        }
+        List<String> all = Stream.concat(known.stream().filter(address -> !own.contains(address)), own.stream())
+                .toList();
+        int dropped = Math.max(0, all.size() - Math.max(MOST_KEPT, own.size()));
+        return record.replace(value.orElse(null), String.join("\n", all.subList(dropped, all.size())))
+                .thenApply(present -> Done.DONE);
     }
 }
