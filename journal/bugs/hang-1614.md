@@ -1,21 +1,24 @@
-# hang-1614: a takeover in mid-roll pays a held seal three times
+# hang-1614: a takeover in mid-roll paid a held seal three times
 
-**Open. Found by** a model, in `three-failures.json`: the longest write took 10.2 s on 32 cores, and 10.8 s at a tenth of the load on five. The limit is 5 s, and 0.5.0 took 3.8 to 4.0.
+**Fixed,** from level 6 on. **Found by** a model, in `three-failures.json`: the longest write took 10.2 s on 32 cores. The limit is 5 s, and 0.5.0 took 3.8 to 4.0.
 
 **Cause.** The scenario holds seals and links for 3 s, and pauses a writer a second later. The rolls that it began in that second have not committed.
-Their takeovers seal the open segment, find the roll's note, seal the roll's segment, and then wait for their link, since an announced segment cannot follow a roll.
-That is the unmeasured cost of [hang-7's fix](hang-7.md#a-roll-whose-commit-is-in-doubt), which 0.6.0 has too. The simulator shows 9.4 s for 25 of 256 shards, and under 5 s for the rest.
-
-It needs a roll in doubt, so it is rare at the usual retention: the scenario's 10 s rolls each shard every 5 s.
+Their takeovers sealed the open segment, found the roll's note, sealed the roll's segment, and then waited for their link, since an announced segment could not follow a roll.
+That was the unmeasured cost of [hang-7's fix](hang-7.md#a-roll-whose-commit-is-in-doubt).
 
 **Wrong guess.** That the takeover waits for the dead coordinators. The simulator needs no such fault.
 
-| Way | Verdict |
+**Fix.** It has two parts, and each saves one delay. The model had both first.
+
+- A takeover whose seal has taken 150 ms also seals the next id, in the same place. Sealing a deposed epoch's id is always safe, and the answer counts only if a note then names that id.
+- The announced segment may follow the roll's. Its first block names the roll, so a later takeover adds both to the chain. That replaces the rule which left such a segment unused. The writer describes both segments to readers meanwhile.
+
+| Rejected | Why |
 |---|---|
-| Seal the likeliest next id at once too | Not built. It saves one delay of three, so the check still fails |
-| Let the announced segment follow the roll's | Not built. It saves another. But a later takeover must then find the roll from the announcement, which changes the protocol, needs a level, and belongs in the model first |
-| Begin no roll while a link is late | Not built. Fewer shards would wait, but as long |
+| A later takeover finds the roll from the old segment's last note again | Two seals may differ on unconfirmed blocks, so it may find no note |
+| Keep the next id for rolls | Probes' segments have higher ids, and only a link beyond those frees them |
+| Begin no roll while a link is late | Fewer shards would wait, but as long |
 
-Both of the first two are needed.
+**Cost.** One more seal for each slow takeover, and 17 bytes in one block. A roll has another id if the shard has lent one to a probe or a lead-in since its last link, and then pays twice. So does any below level 6.
 
-**Test.** `TakeoverTest.soDoesOneThatMeetsARoll` is expected to fail.
+**Tests.** `TakeoverTest.soDoesOneThatMeetsARoll`, which took 9.4 s, and `writesAfterAFinishedRollOutliveAnHeirWhoseLinkNeverCommits`; `RollTest`; and two new guards in the model, whose largest search has 3.5 million states.

@@ -41,6 +41,20 @@ proctype ContractSealer(byte me) {
            found[me] = tail;
            tail = 0;
        }
+#ifdef GUESS
+    :: atomic { /* Seal the id that a roll would most likely have, whether or not one has begun. */
+           sealing[me] != NONE && linked[sealing[me]] && found[me] == NONE && guessed[me] == NONE &&
+               EPOCH_OF(sealing[me] + 1) == EPOCH_OF(sealing[me]);
+#ifndef WITHOUT_SEALING_GUESS
+           sealed[sealing[me] + 1] = 1;
+#endif
+           guessed[me] = confirmed[sealing[me] + 1] - start[sealing[me] + 1];
+           do
+           :: guessed[me] < stored[sealing[me] + 1] -> guessed[me]++;
+           :: break;
+           od;
+       }
+#endif
     :: d_step { /* Seal an announced segment, and find its first block. Its tail is the one to find then. */
            looking[me] != NONE && openingStored[looking[me]];
            sealed[looking[me]] = 1;

@@ -14,7 +14,7 @@
 
 /* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
  * backend of the FIRST segment and of all LATER ones; ANNOUNCE, if takeovers may announce their first segments, which
- * needs the CONTRACT backend; WINDOWS, if shared objects give way to windows; WITHDRAW, if links may be refused for good;
+ * needs the CONTRACT backend, as does GUESS, if they may seal a roll's segment before they know of it; WINDOWS, if shared objects give way to windows; WITHDRAW, if links may be refused for good;
  * REBUILD, if the metadata may be lost; and any WITHOUT_ switch, which removes a guard. */
 
 #define PER_OWNER (CUTS + 1)
@@ -55,6 +55,7 @@ byte sealing[OWNERS] = NONE;
 byte found[OWNERS] = NONE;
 byte looking[OWNERS] = NONE; /* an earlier owner's announced segment, in which it has yet to look */
 bit adopting[OWNERS];
+byte guessed[OWNERS] = NONE; /* how many blocks it has found under the id that follows the open segment's */
 
 /* What the outside has been told. */
 byte acknowledgedBy[POSITIONS] = NONE;
@@ -208,6 +209,8 @@ proctype Owner(byte me) {
            current == NONE && BRIDGING && MAY_GO_AHEAD;
            current = next;
            next = NONE;
+           holder = after[current];
+           if :: adopts[current] -> reveal(after[holder], start[holder]) :: else fi;
            reveal(after[current], start[current]);
        }
 #endif
@@ -216,6 +219,11 @@ proctype Owner(byte me) {
            oldEnd = found[me];
            sealing[me] = NOTE(sealing[me], oldEnd - 1);
            found[me] = NONE;
+           if
+           :: guessed[me] != NONE && sealing[me] == after[sealing[me]] + 1 -> found[me] = start[sealing[me]] + guessed[me];
+           :: else;
+           fi;
+           guessed[me] = NONE;
        }
     :: d_step { /* Propose the end that was found. */
            found[me] != NONE && !FINDS_ROLL;
@@ -225,12 +233,10 @@ proctype Owner(byte me) {
               found[me] = oldEnd;
            :: oldEnd != NONE && found[me] > start[sealing[me]] ->
               adopting[me] = 1;
-#ifndef WITHOUT_LINK_AFTER_ROLL
-              number = announcing[me * PER_OWNER];
-#endif
            :: else;
            fi;
            oldEnd = NONE;
+           guessed[me] = NONE;
            released = found[me];
            flushed = released;
            bridge(sealing[me], released);
@@ -304,13 +310,28 @@ proctype Owner(byte me) {
 #define MAY_REFUSE (!rolled[s])
 #endif
 
+inline adopt(segment) {
+    linked[segment] = 1;
+    finished[segment] = rolled[segment];
+    reveal(last, start[segment]);
+    last = segment;
+}
+
+/* An announced segment's first block names the roll that its owner has finished. */
+#ifdef WITHOUT_NAMING_ROLL
+#define NAMES_ROLL(s) false
+#else
+#define NAMES_ROLL(s) ((s) == announced && adopts[s])
+#endif
+
 /* Chain.link. A proposal may arrive at any later time, any number of times. */
 proctype Link(byte s) {
     do
     :: d_step {
            proposed[s] && !refused[s] && EPOCH_FITS && LAST_FITS;
            if
-           :: adopts[s] -> linked[after[s]] = 1; finished[after[s]] = rolled[after[s]]; reveal(last, start[after[s]]);
+           :: adopts[s] && NAMES_ROLL(after[s]) -> q = after[s]; adopt(after[q]); adopt(after[s]);
+           :: adopts[s] && !NAMES_ROLL(after[s]) -> adopt(after[s]);
            :: else;
            fi;
            announced = NONE;
@@ -336,7 +357,8 @@ proctype Link(byte s) {
 
 /* The chain contains what is linked, and an announced or rolled segment that every takeover will adopt. */
 #define IS_SURE_ROLL(s) (rolled[s] && after[s] == last && start[s] < POSITIONS && shownIn[start[s]] == (s))
-#define CONTAINS(s) (linked[s] || ((s) == announced && openingConfirmed[s]) || IS_SURE_ROLL(s))
+#define IS_SURE_ANNOUNCED(s) (announced != NONE && openingConfirmed[announced] && ((s) == announced || (s) == after[announced]))
+#define CONTAINS(s) (linked[s] || IS_SURE_ANNOUNCED(s) || IS_SURE_ROLL(s))
 
 #define HOLDS(s, at) (!swept[s] && (BACKEND_OF(s) == BROKERS -> BROKERS_HOLD(s, at) : \
                       (BACKEND_OF(s) == OBJECTS -> OBJECTS_HOLD(s, at) : CONTRACT_HOLDS(s, at))))
@@ -365,6 +387,10 @@ proctype Promises() {
 #ifdef REACH_FINISHED_ROLL
            /* Must fail: a write that was shown ahead of its roll's link is kept there by a takeover. */
            assert(!(adopts[last] && rolled[after[last]] && shownIn[0] == after[last]));
+#endif
+#ifdef REACH_ANNOUNCED_AFTER_ROLL
+           /* Must fail: a write that was acknowledged after a finished roll, and ahead of any link, is kept by the next owner. */
+           assert(!(adopts[last] && adopts[after[last]] && !rolled[after[last]] && acknowledgedBy[1] == 1));
 #endif
 #ifdef REACH_SECOND_SEGMENT
            /* Must fail: writes are acknowledged on both sides of a join, and a takeover ends the second segment. */

@@ -230,9 +230,11 @@ public record Chain(
                     : null;
         }
         Link adopted = link.adopted();
-        return adopted == null
-                ? this
-                : adopted.roll() || isAnnounced(adopted.next().id()) ? extend(adopted) : null;
+        if (adopted == null) {
+            return this;
+        }
+        Chain base = adopted.roll() || isAnnounced(adopted.next().id()) ? baseOf(adopted) : null;
+        return base == null ? null : base.extend(adopted);
     }
 
     private @Nullable Chain extend(Link link) {

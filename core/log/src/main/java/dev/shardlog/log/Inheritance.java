@@ -92,9 +92,15 @@ public final class Inheritance {
         return this;
     }
 
-    /** Whether a later takeover can tell all that was found from the next segment's start alone. */
-    boolean followsFromStart() {
-        return gap == 0 && adopted == null;
+    /** Whether a later takeover can tell all that was found from the next segment's first block alone, in a cluster of this format. */
+    boolean followsFromOpening(int format) {
+        return gap == 0 && (adopted == null || (adopted.roll() && format >= Origin.ROLL_LEVEL));
+    }
+
+    /** The roll that the takeover has finished, if any. */
+    @Nullable
+    RollNote finishedRoll() {
+        return adopted != null && adopted.roll() ? RollNote.of(adopted.next()) : null;
     }
 
     /** The segments that were found take the place of this chain's. */

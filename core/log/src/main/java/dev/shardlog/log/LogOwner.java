@@ -36,4 +36,7 @@ public interface LogOwner {
 
     /** The {@link LogRecord#rules} of what is logged now. */
     int rules();
+
+    /** The cluster's level, which says what may be stored. */
+    int format();
 }

@@ -112,13 +112,18 @@ sealed interface LogState {
         }
     }
 
-    /** See {@link ShardLog#unlinked}. */
-    default @Nullable Segment unlinked() {
+    /** See {@link ShardLog#unlinkedAt}. */
+    default @Nullable Segment unlinkedAt(long position) {
         Link link = link();
-        boolean isSure = link != null
-                && (link.roll() || this instanceof Announced)
-                && requireNonNull(current()).unsettledFrom() >= link.next().start();
-        return isSure ? requireNonNull(link).next() : null;
+        if (link == null
+                || !(link.roll() || this instanceof Announced)
+                || requireNonNull(current()).unsettledFrom() < link.next().start()
+                || position < link.first().next().start()) {
+            return null;
+        }
+        return position >= link.next().start()
+                ? link.next()
+                : link.first().next().ended(link.end());
     }
 
     /** See {@link ShardLog#mark}. */
@@ -129,8 +134,8 @@ sealed interface LogState {
         return link == null
                 ? new Mark(current.segment.id(), settled)
                 : new Mark(
-                        requireNonNull(link.last()),
-                        Math.min(settled, link.next().start()));
+                        requireNonNull(link.first().last()),
+                        Math.min(settled, link.first().next().start()));
     }
 
     /**

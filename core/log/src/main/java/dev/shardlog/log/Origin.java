@@ -22,14 +22,31 @@ import org.jspecify.annotations.Nullable;
  * place: | backend | servers:1 | server...          each name is a length of 2 bytes, and its characters
  * </pre>
  *
+ * <p>From level 6 on, a {@link RollNote} may follow the places.
+ *
  * @param id the segment's own, since a drain's copy is stored under another
  * @param follows the number of the segment before it, which matters only for a roll
  * @param blocks how many the opening checkpoint has
  * @param durable the positions below this one were durable when the segment was opened. A roll starts beyond it
  * @param places its own, and that of the segment before it, without incarnations
+ * @param roll in an announced segment, the roll that its takeover has finished, whose segment the chain lacks
  */
-record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, List<Destination> places) {
+record Origin(
+        SegmentId id,
+        int follows,
+        int blocks,
+        long durable,
+        Epoch epoch,
+        List<Destination> places,
+        @Nullable RollNote roll) {
+    /** The level from which a takeover looks for {@link #roll}. */
+    static final int ROLL_LEVEL = 6;
+
     private static final byte TAG = 1;
+
+    Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, List<Destination> places) {
+        this(id, follows, blocks, durable, epoch, places, null);
+    }
 
     /**
      * How an owner's epoch began.
@@ -87,6 +104,9 @@ record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, 
                     out.writeUTF(holder.name());
                 }
             }
+            if (roll != null) {
+                out.write(roll.encode(false));
+            }
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
@@ -113,7 +133,7 @@ record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, 
                 }
                 places.add(new Destination(backend, new Placement(holders)));
             }
-            return new Origin(id, follows, blocks, durable, epoch, places);
+            return new Origin(id, follows, blocks, durable, epoch, places, RollNote.decode(in.readAllBytes()));
         } catch (IOException cutShort) {
             throw new UncheckedIOException(cutShort);
         }
@@ -125,6 +145,10 @@ record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, 
     }
 
     Origin durableUntil(long position) {
-        return new Origin(id, follows, blocks, position, epoch, places);
+        return new Origin(id, follows, blocks, position, epoch, places, roll);
+    }
+
+    Origin afterRoll(@Nullable RollNote finished) {
+        return new Origin(id, follows, blocks, durable, epoch, places, finished);
     }
 }

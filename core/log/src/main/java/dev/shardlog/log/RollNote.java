@@ -19,12 +19,20 @@ record RollNote(int number, long start, int blocks) {
     private static final byte LATE = 3;
     private static final int BYTES = 17;
 
+    static RollNote of(Segment next) {
+        return new RollNote(next.id().number(), next.start(), next.openingLength());
+    }
+
     static byte[] encode(Segment next, boolean isEarly) {
+        return of(next).encode(isEarly);
+    }
+
+    byte[] encode(boolean isEarly) {
         return ByteBuffer.allocate(BYTES)
                 .put(isEarly ? EARLY : LATE)
-                .putInt(next.id().number())
-                .putLong(next.start())
-                .putInt(next.openingLength())
+                .putInt(number)
+                .putLong(start)
+                .putInt(blocks)
                 .array();
     }
 
@@ -34,7 +42,11 @@ record RollNote(int number, long start, int blocks) {
     }
 
     static @Nullable RollNote in(Batch batch) {
-        ByteBuffer in = ByteBuffer.wrap(batch.extension());
+        return decode(batch.extension());
+    }
+
+    static @Nullable RollNote decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
         byte tag = in.remaining() == BYTES ? in.get() : 0;
         return tag == EARLY || tag == LATE ? new RollNote(in.getInt(), in.getLong(), in.getInt()) : null;
     }

@@ -91,14 +91,17 @@ public final class ShardLog {
         this.onReleased = batch -> owner.released(this, batch);
         List<byte[]> opening = opening(inheritance.start());
         // A later takeover must know how many blocks to look for, so an announced segment opens with one.
-        // It takes that segment's start for the end of the one before, so nothing may lie between them.
+        // That block must tell it all that lies between the chain's open segment and this one.
         boolean isUsed = announcement != null
                 && Destination.of(announcement).equals(first)
                 && opening.size() == 1
-                && inheritance.followsFromStart();
+                && inheritance.followsFromOpening(owner.format());
         this.segmentsOpened = announcement == null || isUsed ? 0 : 1;
-        OpenSegment next = open(first, inheritance.start(), opening, inheritance.last, inheritance.start());
-        this.state = new LogState.Linking(inheritance.linkTo(next.segment, owner.nowMicros()), next);
+        Segment segment = newSegment(first, inheritance.start(), opening);
+        Origin origin = Origin.of(segment, inheritance.last, inheritance.start(), beginning)
+                .afterRoll(isUsed ? inheritance.finishedRoll() : null);
+        this.state =
+                new LogState.Linking(inheritance.linkTo(segment, owner.nowMicros()), open(segment, origin, opening));
         owner.needsAttention(this);
     }
 
@@ -253,8 +256,7 @@ public final class ShardLog {
         OpenSegment old = current();
         long start = safeEnd();
         List<byte[]> opening = opening(start);
-        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
-                .openingWith(opening.size());
+        Segment segment = newSegment(at, start, opening);
         List<Block> blocks = new ArrayList<>();
         Origin origin = Origin.of(segment, old.segment, start, beginning);
         opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(origin, piece))));
@@ -293,7 +295,9 @@ public final class ShardLog {
 
     private OpenSegment openAfter(long length, Destination to) {
         long start = current().segment.positionAfter(length);
-        return open(to, start, opening(start), segment(), safeEnd());
+        List<byte[]> opening = opening(start);
+        Segment segment = newSegment(to, start, opening);
+        return open(segment, Origin.of(segment, segment(), safeEnd(), beginning), opening);
     }
 
     private void bridge(Link link, OpenSegment next) {
@@ -312,12 +316,13 @@ public final class ShardLog {
         return checkpoints.opening(start);
     }
 
+    private Segment newSegment(Destination at, long start, List<byte[]> opening) {
+        return Segment.open(newSegmentId(), at.backend(), at.placement(), start).openingWith(opening.size());
+    }
+
     /** Begins a segment with its checkpoint, and with the pending batches from its start on. */
-    private OpenSegment open(Destination at, long start, List<byte[]> opening, @Nullable Segment before, long durable) {
-        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
-                .openingWith(opening.size());
+    private OpenSegment open(Segment segment, Origin origin, List<byte[]> opening) {
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
-        Origin origin = Origin.of(segment, before, durable, beginning);
         for (byte[] piece : opening) {
             opened.append(1, openingBatch(origin, piece));
         }
@@ -490,14 +495,14 @@ public final class ShardLog {
         return queue.next();
     }
 
-    /** How far readers may go in the chain's open segment. Later writes lie in {@link #unlinked}, or in none yet. */
+    /** How far readers may go in the chain's open segment. Later writes lie in {@link #unlinkedAt}, or in none yet. */
     public Mark mark() {
         return state.markAt(tail());
     }
 
-    /** The segment that holds the released writes past the {@link #mark}, if every takeover would add it to the chain. */
-    public @Nullable Segment unlinked() {
-        return state.unlinked();
+    /** The segment that holds a position past the {@link #mark}, if every takeover would add it to the chain. */
+    public @Nullable Segment unlinkedAt(long position) {
+        return state.unlinkedAt(position);
     }
 
     /** The memory held by what is not released. */

@@ -6,13 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * and so the end. A later takeover therefore looks in an announced segment first, and adopts it if it finds that block.
  *
  * <p>If the open segment ends with a {@link RollNote}, the takeover adopts the segment that it names, unless that has no writes.
+ * An announced segment that follows such a one names it in its {@link Origin}.
  *
  * <p>A chain from recovered metadata may lack segments, which a {@link ChainRebuild} finds first.
  */
@@ -45,6 +49,9 @@ public final class Takeover {
     private final LogTuning tuning;
     private final long nowMicros;
     private final LongConsumer memory;
+
+    /** Seals that were sent before it was known whether their segments exist. */
+    private final Map<SegmentId, CompletableFuture<Long>> guesses = new HashMap<>();
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
     public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, LogOwner owner, LongConsumer memory) {
@@ -106,6 +113,11 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> inherit(Segment open, @Nullable String keeper) {
         CompletableFuture<Long> tail = findTail(reader.loglet(open));
+        loop.schedule(loop.timings().slowSeal(), () -> {
+            if (!tail.isDone()) {
+                guessRoll(open);
+            }
+        });
         Supplier<CompletableFuture<Inheritance>> fromOpen =
                 () -> tail.thenCompose(length -> restoreLonger(open, length, keeper));
         Segment announced = chain.announced();
@@ -114,6 +126,16 @@ public final class Takeover {
         }
         return findTail(reader.loglet(announced))
                 .thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
+    }
+
+    /** A roll's segment usually has the next id, and a slow seal of it need not wait for the slow seal that would reveal it. */
+    private void guessRoll(Segment open) {
+        SegmentId next =
+                new SegmentId(open.id().shard(), open.id().epoch(), open.id().number() + 1);
+        guesses.put(
+                next,
+                completedFuture(Segment.open(next, open.backend(), open.placement(), 0))
+                        .thenCompose(segment -> reader.loglet(segment).findTail()));
     }
 
     private CompletableFuture<Inheritance> restoreLonger(Segment open, long length, @Nullable String keeper) {
@@ -144,29 +166,44 @@ public final class Takeover {
 
     /** Whatever was released from the next segment's start on is durable in both. */
     private CompletableFuture<Inheritance> finishRoll(Segment open, long openLength, Segment next) {
-        Link link = Link.ofRoll(open.id(), new Segment.End(open.offsetOf(next.start()), nowMicros, 0), next);
-        return findTail(reader.loglet(next))
-                .thenCompose(length -> length > next.openingLength()
-                        ? restoreAfter(open, link, length)
-                        : restore(allButLast(chain.segments()), open, openLength));
+        CompletableFuture<Long> tail = findTail(reader.loglet(next));
+        CompletableFuture<Long> guess = guesses.get(next.id());
+        if (guess != null) {
+            loop.detach(guess.handle((length, error) -> error == null && tail.complete(length)));
+        }
+        return tail.thenCompose(length -> length > next.openingLength()
+                ? restoreAfter(open, rollLink(open, next), length)
+                : restore(allButLast(chain.segments()), open, openLength));
+    }
+
+    private Link rollLink(Segment open, Segment next) {
+        return Link.ofRoll(open.id(), new Segment.End(open.offsetOf(next.start()), nowMicros, 0), next);
     }
 
     private CompletableFuture<Inheritance> restoreAfter(Segment open, Link link, long length) {
         List<Segment> ended = new ArrayList<>(allButLast(chain.segments()));
-        ended.add(open.ended(link.end()));
+        ended.add(open.ended(link.first().end()));
+        if (link.adopted() != null) {
+            ended.add(link.first().next().ended(link.end()));
+        }
         return restore(ended, link.next(), length).thenApply(found -> found.adopting(link));
     }
 
     private CompletableFuture<Inheritance> adopt(Segment open, Segment announced, long length) {
         return opening(announced).thenCompose(pieces -> {
             long start = ProducerTable.asOf(Batch.checkpointIn(pieces));
-            if (start < open.start()) {
-                throw broken("segment " + announced.id() + " to start after " + open.id());
+            Origin origin = Origin.decode(open.id().shard(), pieces.getFirst().extension());
+            RollNote note = origin == null ? null : origin.roll();
+            Segment rolled = note == null ? null : note.after(open);
+            Segment before = requireNonNullElse(rolled, open);
+            if (start < before.start()) {
+                throw broken("segment " + announced.id() + " to start after " + before.id());
             }
             // The checkpoint of a segment with no writes may not be durable, and the adopted one makes it needless.
-            long openLength = start > open.start() || open.checkpointed() ? open.offsetOf(start) : 0;
+            long kept = start > before.start() || before.checkpointed() ? before.offsetOf(start) : 0;
             Segment next = Segment.open(announced.id(), announced.backend(), announced.placement(), start);
-            return restoreAfter(open, new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next), length);
+            Link roll = rolled == null ? null : rollLink(open, rolled);
+            return restoreAfter(open, new Link(before.id(), new Segment.End(kept, nowMicros, 0), next, roll), length);
         });
     }
 

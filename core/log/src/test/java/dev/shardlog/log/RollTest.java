@@ -7,14 +7,17 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.ProducerId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls whose links never commit. */
 class RollTest extends ShardInMemory {
     private SegmentId roll() {
         log.roll();
-        return requireNonNull(log.unlinked()).id();
+        return requireNonNull(log.unlinkedAt(log.next())).id();
     }
 
     private ProducerId send() {
@@ -64,16 +67,52 @@ class RollTest extends ShardInMemory {
     }
 
     @Test
-    void anHeirThatFinishesARollLeavesItsAnnouncedSegmentEmpty() {
+    void anHeirThatFinishesARollLeavesItsAnnouncedSegmentEmptyInAnEarlierFormat() {
+        format = Origin.ROLL_LEVEL - 1;
         append(ProducerId.issue(node));
         SegmentId next = roll();
         releaseOverBridgeTo(next);
+        SegmentId announced = takeOverWithoutLink();
+        assertThat(segments).doesNotContainKey(announced);
+        takeOver();
+        assertThat(holderOf(1)).isEqualTo(next);
+    }
+
+    private SegmentId takeOverWithoutLink() {
         Segment announcement = Segment.announcement(0, chain.epoch() + 1, HERE);
         chain = chain.nextEpoch().announce(announcement);
         Inheritance found = world.await(takeover().run());
-        new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, announcement).observe(chain);
-        takeOver();
-        assertThat(holderOf(1)).isEqualTo(next);
+        log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, announcement);
+        log.observe(chain);
+        return announcement.id();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesInAnAnnouncedSegmentOutliveTheRollBeforeIt(boolean losesMetadata) {
+        SegmentId first = log.segment().id();
+        List<ProducerId> producers = new ArrayList<>(List.of(ProducerId.issue(node)));
+        append(producers.getFirst());
+        SegmentId rolled = roll();
+        producers.add(releaseOverBridgeTo(rolled));
+        SegmentId announced = takeOverWithoutLink();
+        segments.get(announced).confirm();
+        producers.add(ProducerId.issue(node));
+        assertThat(append(producers.getLast()).position()).isEqualTo(2);
+
+        assertThat(log.mark()).isEqualTo(new Mark(first, 1));
+        assertThat(log.unlinkedAt(0)).isNull();
+        assertThat(requireNonNull(log.unlinkedAt(1)).id()).isEqualTo(rolled);
+        assertThat(requireNonNull(log.unlinkedAt(1)).endPosition()).hasValue(2);
+        assertThat(requireNonNull(log.unlinkedAt(2)).id()).isEqualTo(announced);
+
+        if (losesMetadata) {
+            rebuild();
+        } else {
+            takeOver();
+        }
+        assertThat(List.of(holderOf(0), holderOf(1), holderOf(2))).containsExactly(first, rolled, announced);
+        assertRemembers(producers);
     }
 
     @Test

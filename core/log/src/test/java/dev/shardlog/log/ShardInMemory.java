@@ -40,6 +40,7 @@ abstract class ShardInMemory implements LogOwner, Backend {
     Chain chain = Chain.EMPTY;
     final Map<SegmentId, Placement> surveyed = new HashMap<>();
     long aheadMicros;
+    int format = Origin.ROLL_LEVEL;
     ShardLog log = takeOver();
 
     ShardLog takeOver() {
@@ -134,6 +135,11 @@ abstract class ShardInMemory implements LogOwner, Backend {
     @Override
     public int rules() {
         return LogRecord.LATEST_RULES;
+    }
+
+    @Override
+    public int format() {
+        return format;
     }
 
     @Override

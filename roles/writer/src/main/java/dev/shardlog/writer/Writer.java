@@ -427,7 +427,12 @@ public final class Writer {
 
         @Override
         public int rules() {
-            return Release.rulesAt(metadata.state().format());
+            return Release.rulesAt(format());
+        }
+
+        @Override
+        public int format() {
+            return metadata.state().format();
         }
 
         @Override

@@ -117,14 +117,16 @@ public final class TailServer {
     }
 
     private static long limitFor(Fetch.Cursor cursor, ShardLog log) {
-        return cursor.labelled() && log.unlinked() == null ? log.mark().position() : log.tail();
+        return cursor.labelled() && log.unlinkedAt(log.tail()) == null
+                ? log.mark().position()
+                : log.tail();
     }
 
     private Fetch.Slice slice(int place, Fetch.Cursor cursor, ShardLog log, TailCache.Run run) {
-        Segment segment = log.unlinked();
+        Segment segment = log.unlinkedAt(cursor.from());
         Mark mark = log.mark();
-        if (segment != null && cursor.from() >= segment.start()) {
-            mark = new Mark(segment.id(), log.tail());
+        if (segment != null) {
+            mark = new Mark(segment.id(), segment.endPosition().orElse(log.tail()));
         } else {
             segment = metadata.state().shard(cursor.shard()).chain().covering(cursor.from());
         }

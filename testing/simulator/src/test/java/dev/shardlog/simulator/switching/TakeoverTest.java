@@ -18,7 +18,6 @@ import dev.shardlog.simulator.Nemesis;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -86,10 +85,10 @@ class TakeoverTest {
                 .isBetween(HOLD, Duration.ofSeconds(4));
     }
 
-    @Test
-    @KnownBug(id = "hang-1614", failsWith = "the longest wait")
-    void soDoesOneThatMeetsARoll() {
-        Scene scene = new Scene(1, BROKERS);
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void soDoesOneThatMeetsARoll(String backend) {
+        Scene scene = new Scene(1, backend);
         SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
         scene.runMillis(6000);
         Wires.Rule roll = scene.holdLinksOf(scene.owner(0));
@@ -105,6 +104,35 @@ class TakeoverTest {
         assertThat(writes.longestWait(scene.clients.allShards()))
                 .as("the longest wait")
                 .isLessThan(Duration.ofSeconds(4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void writesAfterAFinishedRollOutliveAnHeirWhoseLinkNeverCommits(String backend) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 3, 3, 2), backend);
+        scene.call(0).await();
+        String old = scene.owner(0);
+        Wires.Rule roll = scene.holdLinksOf(old);
+        scene.until("a roll", () -> roll.hits() > 0);
+        Segment first = scene.open(0);
+        scene.call(0).await();
+        Wires.Rule seals = scene.world.wires().hold(message -> !message.answer() && isSeal(message));
+        scene.cluster.node(old).pause();
+        scene.until("an announcement", () -> scene.shard(0).chain().announced() != null);
+        String heir = scene.owner(0);
+        Announced at = new Announced(scene, old, heir, seals, scene.holdLinksOf(heir));
+        Segment announced = at.segment();
+        seals.lift();
+        assertThat(scene.call(0).await().position()).isEqualTo(2);
+        assertThat(scene.open(0).id()).isEqualTo(first.id());
+
+        scene.cluster.node(heir).pause();
+        scene.awaitTakeover(0, heir);
+        assertThat(scene.shard(0).chain().covering(1).id()).isNotIn(first.id(), announced.id());
+        assertThat(scene.shard(0).chain().covering(2).id()).isEqualTo(announced.id());
+        roll.lift();
+        at.resumeAll();
+        assertThat(scene.verify()).isEqualTo(3);
     }
 
     /** A shard whose owner is paused, and whose heir has announced a segment while its seal is held. Its link is held for good. */
