@@ -371,7 +371,8 @@ class Workload(Clients):
         """A new token registers a consumer, which is then assigned to the cluster's token. Both are removed again."""
         while True:
             name = f"owned-{next(self.unique)}"
-            created = self.act(f"created the token {name} for read", "PUT", f"/_tokens/{name}", {"rights": ["read"]})
+            rights = {"rights": ["read", "write"]}  # With `read` alone it could not register a consumer.
+            created = self.act(f"created the token {name} for read, write", "PUT", f"/_tokens/{name}", rights)
             if created["status"] == 200:
                 owner = {"Authorization": "Bearer " + created["body"]["token"]}
                 yield from self._own_consumer(name, owner)
