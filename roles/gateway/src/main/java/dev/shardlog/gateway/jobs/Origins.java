@@ -106,7 +106,17 @@ final class Origins {
         if (nearest == null && head > 0) {
             throw Failure.invalid("shard " + shard + " has no sound snapshot from before that time");
         }
+        requireNoGapPassed(shard, nearest == null ? 0 : nearest.positionOf(shard), stop);
         return nearest;
+    }
+
+    /** A base that could not be opened may have the only copy of a gap's writes, and then nothing earlier can stand in for it. */
+    private void requireNoGapPassed(int shard, long from, long stop) {
+        if (stored.ofShard(shard).stream()
+                .mapToLong(base -> base.positionOf(shard))
+                .anyMatch(passed -> from < passed && passed <= stop && !stored.leads(shard, from, passed))) {
+            throw Failure.invalid("shard " + shard + " has no sound snapshot with the writes of its gap");
+        }
     }
 
     /**

@@ -3,8 +3,10 @@ package dev.shardlog.simulator.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.simulator.StoppedCluster;
+import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +102,41 @@ class AfterGapTest {
         scene.awaitDone("v2");
 
         assertThat(scene.found("shop")).isEqualTo(Map.of("sku-1", 2L, "sku-2", 9L));
+    }
+
+    /** The log from before the snapshot lacks the gap's writes. See loss-2540. */
+    @ParameterizedTest
+    @ValueSource(strings = {"reindex", "restore"})
+    void aJobWaitsForTheOnlySnapshotThatHasThem(String kind) {
+        leaveGap(true);
+        SimBucket.Rule errors = scene.cluster
+                .bucket()
+                .refuse(call -> call.verb() == SimBucket.Verb.GET && call.key().startsWith(SnapshotPointers.PREFIX));
+        if (kind.equals("reindex")) {
+            scene.ask("PUT /v2", "");
+        }
+        scene.ask(
+                "PUT /_log/jobs/v2",
+                kind.equals("reindex") ? "{'reindex':'shop'}" : JobScene.restoring("v1", scene.now()));
+        scene.world.runFor(Duration.ofMinutes(2));
+        errors.lift();
+        scene.awaitDone("v2");
+
+        assertThat(errors.hits()).isPositive();
+        assertThat(scene.found("v2")).containsOnlyKeys(IDS);
+    }
+
+    @Test
+    void aReindexFailsIfThatSnapshotIsLost() {
+        leaveGap(true);
+        SimBucket bucket = scene.cluster.bucket();
+        bucket.refuse(call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(SnapshotPointers.PREFIX));
+        List.copyOf(bucket.keys(SnapshotPointers.PREFIX)).forEach(bucket::lose);
+        scene.ask("PUT /v2", "");
+        scene.ask("PUT /_log/jobs/v2", "{'reindex':'shop'}");
+
+        assertThat(scene.awaitEnd("v2").toString()).contains("failed", "gap");
+        assertThat(scene.found("shop")).containsOnlyKeys(IDS);
     }
 
     /** See wrong-1720. */
