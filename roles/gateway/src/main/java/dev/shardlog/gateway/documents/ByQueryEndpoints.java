@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.jobs.FilledIndexes;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
@@ -105,7 +106,23 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                 .run(call.body().length, parse)
                 .thenCompose(request ->
                         search.documents().access.read(state -> new Job(call, checked(state, request), state)))
-                .thenCompose(Job::run);
+                .thenCompose(job -> {
+                    requireNoneFilled(job.atStart, job.request);
+                    return job.run();
+                });
+    }
+
+    /** It would miss the documents that have yet to be copied, and so might send no write that could be refused. */
+    private static void requireNoneFilled(ClusterState state, ByQuery request) {
+        FilledIndexes filled = new FilledIndexes();
+        filled.follow(state);
+        if (request.destination() == null && !filled.isEmpty()) {
+            for (String index : Names.indexes(state, request.indexes())) {
+                if (filled.has(index)) {
+                    throw FilledIndexes.refusal(index);
+                }
+            }
+        }
     }
 
     private ByQuery checked(ClusterState state, ByQuery request) {

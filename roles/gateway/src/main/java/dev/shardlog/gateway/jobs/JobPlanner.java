@@ -10,6 +10,7 @@ import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.WrongDates;
 import dev.shardlog.documents.jobs.Job;
 import dev.shardlog.documents.mapping.Declaration;
+import dev.shardlog.documents.mapping.HiddenFields;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
@@ -199,6 +200,7 @@ final class JobPlanner {
                             throw Failure.conflict("[" + target + "] has just been deleted");
                         }
                         requireAllowed(before, source, target, caller);
+                        change.include(HiddenFields.unchanged(before, source));
                         return new Job.Order(
                                 source,
                                 Names.presentScope(before, target),

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Failure;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,11 @@ public final class FilledIndexes {
 
     public boolean has(String index) {
         return runners.containsKey(index);
+    }
+
+    public static Failure refusal(String index) {
+        return Failure.retryable(
+                "the write is not in the log: a job is filling [" + index + "], and would undo it; see GET /_log/jobs");
     }
 
     /** Whether it has to wait for the end of a job. */

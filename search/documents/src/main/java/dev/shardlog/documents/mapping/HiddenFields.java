@@ -1,11 +1,13 @@
 package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,6 +57,12 @@ public final class HiddenFields {
             throw Failure.invalid(
                     "[_source] cannot be changed once it hides fields; load a new index and swap an alias");
         }
+    }
+
+    /** A command that conflicts if this scope may have begun to hide fields since this state. */
+    public static Command.Put unchanged(ClusterState state, String scope) {
+        String key = Mappings.fieldPrefix(scope);
+        return new Command.Put(Map.of(key, state.versionOf(key)), Map.of(), List.of());
     }
 
     /** What the deletion of a scope has to write. */

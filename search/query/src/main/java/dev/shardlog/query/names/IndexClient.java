@@ -380,16 +380,18 @@ public final class IndexClient {
                 .thenCompose(found -> waits.cover(found.getKey(), found.getValue()))
                 .thenCompose(applied -> new Replanner(access, committer).commit(state -> {
                     Growth growth = new Growth(state);
+                    NewlyHidden hidden = new NewlyHidden(state, access.mappings);
                     Set<Analysis> untried = new LinkedHashSet<>();
                     List<Mapping> mappings = indexes.apply(state);
                     for (Mapping mapping : mappings) {
                         Declaration declared = request.apply(mapping);
                         growth.declare(mapping, declared);
+                        hidden.check(mapping, growth.extend(mapping).mapping());
                         untried.addAll(declared.analysesBeyond(mapping.definition()));
                     }
                     return waits.cover(mappings, growth.after())
                             .thenCompose(covered -> documents.analysis.verify(List.copyOf(untried), caller.name()))
-                            .thenApply(done -> growth.command());
+                            .thenApply(done -> hidden.guarding(growth.command()));
                 }));
     }
 

@@ -88,6 +88,41 @@ class WritesDuringJobsTest {
         assertThat(scene.found("v2")).isEqualTo(Map.of("a", 8L));
     }
 
+    /** See loss-2542. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v2/_delete_by_query", "v2/_update_by_query", "other,v2/_delete_by_query"})
+    void soIsOneByQueryThatFindsNothingYet(String path) {
+        start("restore");
+        String query = "{'query':{'match_all':{}}}";
+
+        assertThat(ask("writer-1", "POST /" + path, query).toString()).contains("status=503", "a job is filling [v2]");
+
+        stall.lift();
+        scene.awaitDone("v2");
+        assertThat(ask("writer-1", "POST /" + path, query).json().get("total").asInt())
+                .isGreaterThanOrEqualTo(2);
+    }
+
+    /** See security-2541. */
+    @ParameterizedTest
+    @ValueSource(strings = {"reindex", "reload"})
+    void itsSourceHidesNoFieldThatItWouldShow(String kind) {
+        String hiding = "{'_source':{'excludes':['supplier']}}";
+        start(kind);
+
+        assertThat(ask("writer-1", "PUT /shop/_mapping", hiding).toString())
+                .contains("status=409", "a job is copying [v1] to [v2]");
+
+        assertThat(ask("writer-1", "PUT /v2/_mapping", hiding).status()).isEqualTo(200);
+        assertThat(ask("writer-1", "PUT /shop/_mapping", hiding).status()).isEqualTo(200);
+        ask("writer-1", "PUT /shop/_doc/c", "{'supplier':'zanzibar'}");
+        stall.lift();
+        scene.awaitDone("v2");
+        assertThat(scene.ask("GET /shop/_search", "").toString())
+                .contains("\"c\"")
+                .doesNotContain("zanzibar");
+    }
+
     @Test
     void oneThatOvertakesTheOrderOfAReindexRefusesIt() {
         stall.lift();
