@@ -2,7 +2,6 @@ package dev.shardlog.gateway.jobs;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -13,18 +12,14 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Failure;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a reload's two orders: one makes the index that a client is to fill, and the other says that it is filled. */
@@ -91,23 +86,13 @@ record ReloadPlanner(JobContext around, JobPlanner planner) {
 
     /** It spares the load of a file that the copies in the log would fail. Only this shows the rows of an earlier reload. */
     private static boolean wasFilledSince(ClusterState state, String scope, long sinceMicros, long[] stops) {
-        String index = Names.nameOf(scope);
-        Aliases aliases = new AliasHistory().of(state);
-        Set<String> swapped = aliases.byName().entrySet().stream()
-                .filter(alias -> index.equals(alias.getValue().index())
-                        && alias.getValue().former().stream().limit(1).anyMatch(Aliases.Former::copied))
-                .map(Map.Entry::getKey)
-                .collect(toCollection(HashSet::new));
-        Job job = Job.of(state, index);
-        if (job != null && job.order().target().equals(scope)) {
-            if (job.progress().documents() > 0
-                    && IntStream.range(0, stops.length)
-                            .allMatch(shard -> stops[shard] <= job.order().tails()[shard])) {
-                return true;
-            }
-            Stream.ofNullable(job.order().alias()).forEach(swapped::add);
-        }
-        return swapped.stream().anyMatch(alias -> AliasHistory.movedAtMicros(state, alias) > sinceMicros);
+        Job job = Job.of(state, Names.nameOf(scope));
+        return AliasHistory.filledAtMicros(state, scope) > sinceMicros
+                || (job != null
+                        && job.order().target().equals(scope)
+                        && job.progress().documents() > 0
+                        && IntStream.range(0, stops.length)
+                                .allMatch(shard -> stops[shard] <= job.order().tails()[shard]));
     }
 
     /** Returns the source's scope. */

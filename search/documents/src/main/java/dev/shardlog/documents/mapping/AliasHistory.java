@@ -117,6 +117,23 @@ public final class AliasHistory {
                 : past.getFirst().atMicros();
     }
 
+    /** When a job last swapped some alias to this scope, wherever that alias has gone since. The least long if none has. */
+    public static long filledAtMicros(ClusterState state, String scope) {
+        long latest = Long.MIN_VALUE;
+        for (String key : state.values(FORMER).keySet()) {
+            String name = key.substring(FORMER.length());
+            String index = Names.writeIndex(name, Names.of(state, name).targets());
+            boolean wentThere = index != null && scope.equals(Names.presentScope(state, index));
+            for (Target left : pastOf(state, name).targets()) {
+                if (wentThere && left.copied()) {
+                    latest = Math.max(latest, left.atMicros());
+                }
+                wentThere = left.index() != null && scope.equals(Names.scope(left.index(), left.generation()));
+            }
+        }
+        return latest;
+    }
+
     /**
      * Whether a name has stood for more than one index, or for one and for none, up to a version of the aliases.
      *

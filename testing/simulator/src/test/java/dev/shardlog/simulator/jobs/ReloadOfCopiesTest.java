@@ -72,6 +72,24 @@ class ReloadOfCopiesTest {
         assertThat(reload("shop", "night")).contains("done");
     }
 
+    /** See loss-2543. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ",{'add':{'index':'other','alias':'shop'}}"})
+    void alsoOnceThatJobIsForgottenAndItsAliasHasLeft(String nextIndex) {
+        assertThat(reload("shop", "v2")).contains("done");
+        scene.ask("PUT /v2/_alias/catalog", "");
+        scene.ask("POST /_aliases", "{'actions':[{'remove':{'index':'v2','alias':'shop'}}" + nextIndex + "]}");
+        String early = order("catalog", false);
+        since = scene.now();
+        for (int job = 0; job < 34; job++) {
+            scene.ask("PUT /_log/jobs/x" + job, order("catalog", false));
+            scene.ask("DELETE /_log/jobs/x" + job, "");
+        }
+        assertThat(scene.ask("GET /_log/jobs", "").toString()).doesNotContain("\"index\":\"v2\"");
+
+        assertThat(scene.tryTo(JOB, early).toString()).contains("status=400", "a job has filled [v2]");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"reindex", "restore", "reload"})
     void anIndexThatAJobHasFilledSinceIsRefusedUnderAnyAlias(String kind) {
