@@ -61,7 +61,7 @@ record CsvLayout(
                     "it is neither JSON nor a table whose cells are separated by commas, semicolons, tabs or bars; --delimiter names another");
         }
         int titleRows = titleRows(rows);
-        if (titleRows > 0 && mayBeHeader(rows.get(titleRows - 1), width)) {
+        if (titleRows > 0 && mayBeHeader(rows.get(titleRows - 1), rows.subList(titleRows, rows.size()))) {
             throw new Unreadable(
                     "line " + rows.get(titleRows - 1).line() + " may be a title, or a header that leaves its last"
                             + " columns unnamed; point to the header with --header-line");
@@ -102,11 +102,23 @@ record CsvLayout(
         return new CsvLayout(delimiter, quotes, header, titleRows, guessed, columns, usualWidth);
     }
 
-    /** It is as wide as the table, and starts with two or more cells that could be names. */
-    private static boolean mayBeHeader(Row row, int width) {
-        return row.cells().size() == width
-                && row.filled() > 1
-                && row.stripped().stream().allMatch(cell -> cell.matches("[\\p{L}_][\\p{L}_ .-]*"));
+    /** It starts with two or more cells that could be names. It is as wide as the table, or nothing tells the table's first row from the others. */
+    private static boolean mayBeHeader(Row row, List<Row> table) {
+        return row.filled() > 1
+                && row.stripped().stream().allMatch(cell -> cell.matches("[\\p{L}_][\\p{L}_ .-]*"))
+                && (row.cells().size() == commonestWidth(table) || !namesNumbers(table));
+    }
+
+    /** Whether the first row has a cell without digits above a column in which most rows have some. */
+    private static boolean namesNumbers(List<Row> table) {
+        return IntStream.range(0, table.getFirst().cells().size())
+                .filter(column -> !hasDigit(table.getFirst(), column))
+                .anyMatch(column ->
+                        2 * table.stream().filter(row -> hasDigit(row, column)).count() >= table.size());
+    }
+
+    private static boolean hasDigit(Row row, int column) {
+        return column < row.cells().size() && row.cells().get(column).chars().anyMatch(Character::isDigit);
     }
 
     /** Whether a space follows each delimiter, as in a file that was typed. Otherwise spaces belong to the text. */

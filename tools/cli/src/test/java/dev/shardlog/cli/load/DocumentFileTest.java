@@ -283,6 +283,16 @@ class DocumentFileTest {
                         "b {'column_1':'lamp','id':'b','color':'blue'}");
     }
 
+    /** See loss-2544. */
+    @Test
+    void aHeaderThatIsShorterThanItsRowsIsNotTakenForATitle() {
+        for (String file : List.of(
+                "name,colour\nkettle,red,steel\ntoaster,blue,plastic\n",
+                "name;colour;size\nkettle;red;big;steel;new;sold\ntoaster;blue;small;plastic;used;free\n")) {
+            assertThatThrownBy(() -> read("f.csv", file)).as(file).hasMessageContaining("line 1 may be a title");
+        }
+    }
+
     @Test
     void aStrayQuoteMergesNoRows() throws IOException {
         String feed = "id\ttitle\tprice\n1\t'Classic desk\t99\n2\tLamp\t5\n3\tMonitor 24'\t120\n";
