@@ -9,6 +9,7 @@ import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.Description;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Timings;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class ConfigurationTest {
@@ -126,6 +128,24 @@ class ConfigurationTest {
         assertThatThrownBy(() -> Secrets.read(file)).hasMessageContaining("chmod 600");
         Files.writeString(file, "token: \"" + token + "\nsecret: [");
         assertThatThrownBy(() -> Secrets.read(file)).isInstanceOf(Failure.class).hasMessageNotContaining(token);
+    }
+
+    /** See security-2545. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{access_key: a, secret_key:hush}",
+                "{access_key: a, secret_key hush}",
+                "{access_key: a, secret_key: b,hush}",
+                "{access_key: a, secret_key: b, hush/1, hush/1}",
+                "{access_key: a, secret_key: b}\nsecret_key=hush: x"
+            })
+    void aSlipBesideABucketsSecretDoesNotQuoteIt(String keys) throws IOException {
+        Path file = Files.writeString(
+                dir.resolve("bucket.yaml"), "endpoints: ['http://127.0.0.1:1']\nregion: r\nname: b\nkeys: " + keys);
+        assertThatThrownBy(() -> OutsideBucket.read(file))
+                .isInstanceOf(Failure.class)
+                .hasMessageNotContaining("hush");
     }
 
     @Test

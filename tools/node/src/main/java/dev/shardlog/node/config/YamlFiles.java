@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireRules;
 import java.io.IOException;
@@ -46,6 +47,11 @@ final class YamlFiles {
             .build();
 
     private static final Pattern VARIABLE = Pattern.compile("\\$\\{([A-Z_][A-Z0-9_]*)}");
+
+    /** Any other key may be a secret that has lost its place, and is not quoted. */
+    private static final Pattern PLAIN_KEY = Pattern.compile("[\\w.-]+");
+
+    private static final Pattern PLAIN_DUPLICATE = Pattern.compile("Duplicate .* \"[a-z][a-z_-]*\\d*\"");
 
     private YamlFiles() {}
 
@@ -144,7 +150,14 @@ final class YamlFiles {
             return (key.isEmpty() ? "" : "in '" + key + "': ") + refused.getMessage();
         }
         return switch (wrong) {
-            case UnrecognizedPropertyException _ -> "'" + key + "' is not a known key";
+            // A comma within a secret makes a key of its rest.
+            case UnrecognizedPropertyException unknown
+            when unknown.getReferringClass() == BucketConfig.Keys.class ->
+                "'keys' has more than 'access_key' and 'secret_key'; put their values in quotes";
+            case UnrecognizedPropertyException unknown ->
+                PLAIN_KEY.matcher(unknown.getPropertyName()).matches()
+                        ? "'" + key + "' is not a known key"
+                        : "a key has characters that no known key has; put a colon and a space after each";
             case InvalidNullException missing ->
                 "'" + (key.isEmpty() ? missing.getPropertyName().getSimpleName() : key) + "' is missing";
             case InvalidFormatException format -> "'" + key + "' cannot be '" + format.getValue() + "'";
@@ -152,7 +165,10 @@ final class YamlFiles {
             case StreamReadException malformed
             when !malformed.getOriginalMessage().startsWith("Duplicate") ->
                 "line " + malformed.getLocation().getLineNr() + " is not valid YAML, or has a value out of range";
-            case StreamReadException duplicate -> duplicate.getOriginalMessage();
+            case StreamReadException duplicate
+            when PLAIN_DUPLICATE.matcher(duplicate.getOriginalMessage()).matches() -> duplicate.getOriginalMessage();
+            case StreamReadException duplicate ->
+                "line " + duplicate.getLocation().getLineNr() + " repeats a key";
             default -> key.isEmpty() ? "it holds no keys and values" : "'" + key + "' has the wrong kind of value";
         };
     }
