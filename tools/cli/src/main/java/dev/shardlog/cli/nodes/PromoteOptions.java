@@ -70,7 +70,7 @@ final class PromoteOptions {
                 folder,
                 mark.state().settings().id(),
                 result.stopsOld()
-                        ? "and takes no more writes once it reaches this bucket"
+                        ? "and takes no more writes once it reaches this bucket. If it has turned this mirror off or taken another, it never will: stop it yourself"
                         : "but goes on taking writes if it runs",
                 MirrorPromotion.instantOf(mark),
                 result.lacking().isEmpty() ? "." : ", but the bucket lacks:");
