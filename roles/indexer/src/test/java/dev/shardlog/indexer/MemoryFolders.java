@@ -1,5 +1,9 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.index.files.DeferringFolder;
+import java.util.ArrayList;
+import java.util.Collection;
+import org.apache.lucene.store.FilterDirectory;
 import dev.shardlog.indexer.resources.IndexFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +34,11 @@ public final class MemoryFolders implements IndexFolders {
 
     public long freeBytes = Long.MAX_VALUE;
 
+    /** Whether its folders are stacked as real ones are, and note what is {@link #synced}. */
+    public boolean defers;
+
+    public final List<String> synced = new ArrayList<>();
+
     @Override
     public long freeBytes() {
         return freeBytes;
@@ -37,9 +46,35 @@ public final class MemoryFolders implements IndexFolders {
 
     @Override
     public Directory open(int partition) {
-        return folders.computeIfAbsent(
+        Directory disk = folders.computeIfAbsent(
                 partition,
                 id -> new ByteBuffersDirectory(NoLockFactory.INSTANCE, ByteBuffersDataOutput::new, this::keep));
+        return !defers
+                ? disk
+                : new DeferringFolder(new FilterDirectory(disk) {
+                    @Override
+                    public void sync(Collection<String> names) {
+                        synced.addAll(names);
+                    }
+                });
+    }
+
+    /** A copy in which every file that was not synced is empty. */
+    public MemoryFolders afterPowerLoss() {
+        MemoryFolders copy = new MemoryFolders();
+        folders.forEach((id, folder) -> {
+            try {
+                for (String name : folder.listAll()) {
+                    byte[] bytes = synced.contains(name) ? read(folder, name) : new byte[0];
+                    try (IndexOutput out = copy.open(id).createOutput(name, IOContext.DEFAULT)) {
+                        out.writeBytes(bytes, bytes.length);
+                    }
+                }
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+        });
+        return copy;
     }
 
     @Override

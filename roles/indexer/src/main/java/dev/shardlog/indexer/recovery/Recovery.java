@@ -45,7 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a partition once, from the first source that is sound: the local files, those of a peer, the snapshot, the snapshot with which a peer
+ * Opens a partition once, from the first source that is sound: the local files, an earlier checkpoint among them, those of a peer, the snapshot, the snapshot with which a peer
  * replaces a bad one, or the log if that still starts at 0. Its owner repeats {@link #attempt} until one succeeds.
  *
  * <p>No error proves that the local files are lost for good. So they are deleted only once another source is known to be sound, and are tried
@@ -115,6 +115,7 @@ public final class Recovery {
     private int localAttempts;
     private long triedLocalNs;
     private String localTrouble = "";
+    private boolean triedEarlier;
     private boolean replacedByPeer;
     private @Nullable Miss miss;
 
@@ -169,6 +170,7 @@ public final class Recovery {
         return around.metadata()
                 .sync()
                 .thenCompose(state -> fromLocalFiles(state)
+                        .thenCompose(own -> own.isPresent() ? completedFuture(own) : fromEarlierCheckpoint(state))
                         .thenCompose(own -> own.isPresent() ? replayedIfInherited(own.get(), state) : rebuild(state)));
     }
 
@@ -228,6 +230,25 @@ public final class Recovery {
     private static boolean isUnconditional(LogRecord record) {
         Conditions conditions = Conditions.of(record.write());
         return conditions == null || conditions.check() == Conditions.Check.NONE;
+    }
+
+    /** It takes the snapshot's place, so it must be no older. Empty if there is no such checkpoint, or it does not open. */
+    private CompletableFuture<Optional<Opened>> fromEarlierCheckpoint(ClusterState state) {
+        if (localTrouble.isEmpty() || local != Local.FIRST || triedEarlier) {
+            return completedFuture(Optional.empty());
+        }
+        triedEarlier = true;
+        Snapshot snapshot = Snapshot.of(state, partition);
+        long[] floors = snapshot == null ? new long[0] : snapshot.positions();
+        return onFiles(() -> {
+                    CheckedFolder files = folder();
+                    if (!IndexFiles.verifyEarlier(files, state.settings().id(), partition.shards(), floors)) {
+                        return Optional.<Opened>empty();
+                    }
+                    LOG.info("partition {} goes on from an earlier checkpoint of its own", partition.id());
+                    return Optional.of(open(files, options(state, fields::admitOwn), null));
+                })
+                .exceptionally(error -> Optional.empty());
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {

@@ -76,6 +76,7 @@ public final class Snapshots {
     private final SnapshotObjects objects;
     private final CleanupFailures cleanup;
     private final CheckpointPace pace;
+    private final SyncedCheckpoint synced;
     private final Exposure exposure;
 
     /** The keys of uploads that failed before they were proposed. They could take the room that the next one needs. */
@@ -109,6 +110,7 @@ public final class Snapshots {
         this.cleanup = new CleanupFailures(around.loop());
         this.objects = new SnapshotObjects(around, partition);
         this.pace = new CheckpointPace(loop);
+        this.synced = new SyncedCheckpoint(around, partition.id());
         this.exposure = new Exposure(loop, partition.shards());
         this.usefulNs = loop.nowNs() - PAUSE.toNanos();
     }
@@ -124,7 +126,7 @@ public final class Snapshots {
         }
         sweepIfBaseHasGone(state);
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
-        commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
+        commitIfDue(replica, Duration.ofMillis(periodMillis));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
         exposure.tick(
                 state,
@@ -255,9 +257,13 @@ public final class Snapshots {
         }
     }
 
-    private void commitIfDue(Replica replica, Duration period) {
+    private void commitIfDue(Replica replica, Duration snapshotPeriod) {
         IndexStore store = replica.store();
-        if (pace.isDue(period, replica.isBehind(), store.wouldCheckpointFreeMuch())
+        synced.tick(replica, snapshotPeriod);
+        if (synced.isDue(replica) && pace.isDue(Duration.ZERO, replica.isBehind(), false)) {
+            pace.begin();
+            loop.after(synced.renew(replica), pace::end);
+        } else if (pace.isDue(snapshotPeriod.dividedBy(4), replica.isBehind(), store.wouldCheckpointFreeMuch())
                 && (!Arrays.equals(replica.committed(), replica.applied()) || store.hasDroppedSinceCheckpoint())) {
             pace.begin();
             loop.after(replica.commit(), pace::end);

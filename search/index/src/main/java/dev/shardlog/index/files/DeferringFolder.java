@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps small files in memory until a commit syncs them. A refresh makes dozens, most of which are gone by then, and
  * creating a file costs far more than filling it. Lucene's {@code NRTCachingDirectory} needs sizes in advance.
+ *
+ * <p>A sync only hands files to the system, so they outlive the process. What must outlive the power is synced in the folder below.
  */
 public final class DeferringFolder extends FilterDirectory {
     static final int SMALL_BYTES = 128 << 10;
@@ -43,6 +45,16 @@ public final class DeferringFolder extends FilterDirectory {
     DeferringFolder(Directory disk, long maxBytes) {
         super(disk);
         this.maxBytes = maxBytes;
+    }
+
+    /** The folder whose syncs reach the disk, through any that lie over it. */
+    public static Directory below(Directory folder) {
+        for (Directory layer = folder; layer instanceof FilterDirectory filter; layer = filter.getDelegate()) {
+            if (filter instanceof DeferringFolder) {
+                return filter.getDelegate();
+            }
+        }
+        return folder;
     }
 
     @Override
@@ -120,8 +132,10 @@ public final class DeferringFolder extends FilterDirectory {
         for (String name : names) {
             writeOut(name);
         }
-        in.sync(names);
     }
+
+    @Override
+    public void syncMetaData() {}
 
     @Override
     public void rename(String source, String target) throws IOException {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Collection;
 import java.util.Map;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -18,7 +17,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A real folder. Nothing in it need survive a loss of power: it is verified on opening, and can always be rebuilt. */
+/** A real folder. It writes, syncs and frees large files in pieces, so that others' syncs on the disk never wait long. */
 public final class DiskFolder extends NIOFSDirectory {
     /** Lucene writes 8 KiB at a time. Larger writes get larger pages of the system's cache, which cost less to use. */
     private static final int WRITE_BYTES = 128 << 10;
@@ -87,8 +86,13 @@ public final class DiskFolder extends NIOFSDirectory {
     }
 
     @Override
-    public void sync(Collection<String> names) {}
-
-    @Override
-    public void syncMetaData() {}
+    protected void fsync(String name) throws IOException {
+        Path path = directory.resolve(name);
+        writeBack.forget(path);
+        long length = Files.size(path);
+        for (long from = 0; from + PIECE_BYTES < length; from += PIECE_BYTES) {
+            writeBack.send(path, from, PIECE_BYTES);
+        }
+        super.fsync(name);
+    }
 }

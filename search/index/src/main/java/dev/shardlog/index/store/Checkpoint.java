@@ -61,7 +61,8 @@ record Checkpoint(
                 && others.stream().allMatch(other -> other.positionOf(shard) <= positionOf(shard));
     }
 
-    private long positionOf(int shard) {
+    /** -1 if it lacks the shard. */
+    long positionOf(int shard) {
         Shard saved = shards.get(shard);
         return saved == null ? -1 : saved.position();
     }

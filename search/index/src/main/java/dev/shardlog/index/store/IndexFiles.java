@@ -7,9 +7,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
@@ -18,6 +19,7 @@ import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
+import dev.shardlog.index.files.DeferringFolder;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 
@@ -71,25 +73,59 @@ public final class IndexFiles {
     /** Throws unless the newest checkpoint is of these shards, and every byte of it verifies. Deletes all else. */
     public static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
         List<String> all = Checkpoint.namesIn(folder);
-        Set<String> names = new HashSet<>();
-        if (all.isEmpty()) {
-            names.addAll(new OldIndex(folder).filesOf(clusterId, shards));
-        } else {
-            Checkpoint newest = Checkpoint.read(folder, all.getLast());
-            if (!newest.clusterId().equals(clusterId)
-                    || !newest.shards().keySet().equals(Set.copyOf(shards))) {
-                throw new CorruptIndexException(
-                        "the files are of cluster " + newest.clusterId() + ", shards "
-                                + newest.shards().keySet(),
-                        all.getLast());
+        keepOnlyOnceVerified(
+                folder,
+                all.isEmpty()
+                        ? new OldIndex(folder).filesOf(clusterId, shards)
+                        : filesOf(Checkpoint.read(folder, all.getLast()), all.getLast(), clusterId, shards));
+    }
+
+    /**
+     * For a folder whose newest checkpoint does not verify. Keeps only the latest of the others that does, if that has reached
+     * these positions, and says whether there was one. If not, it deletes nothing.
+     */
+    public static boolean verifyEarlier(CheckedFolder folder, String clusterId, List<Integer> shards, long[] floors)
+            throws IOException {
+        for (String name : Checkpoint.namesIn(folder).reversed().stream().skip(1).toList()) {
+            try {
+                Checkpoint earlier = Checkpoint.read(folder, name);
+                List<String> names = filesOf(earlier, name, clusterId, shards);
+                if (IntStream.range(0, floors.length)
+                        .allMatch(slot -> earlier.positionOf(shards.get(slot)) >= floors[slot])) {
+                    keepOnlyOnceVerified(folder, names);
+                    return true;
+                }
+            } catch (IOException | RuntimeException trouble) {
+                if (!isOfContent(trouble)) {
+                    throw trouble;
+                }
             }
-            names.add(all.getLast());
-            names.addAll(newest.files());
         }
+        return false;
+    }
+
+    private static List<String> filesOf(Checkpoint checkpoint, String name, String clusterId, List<Integer> shards)
+            throws CorruptIndexException {
+        Set<Integer> its = checkpoint.shards().keySet();
+        if (!checkpoint.clusterId().equals(clusterId) || !its.equals(Set.copyOf(shards))) {
+            throw new CorruptIndexException(
+                    "the files are of cluster " + checkpoint.clusterId() + ", shards " + its, name);
+        }
+        return Stream.concat(Stream.of(name), checkpoint.files().stream()).toList();
+    }
+
+    private static void keepOnlyOnceVerified(CheckedFolder folder, Collection<String> names) throws IOException {
         for (String name : names) {
             folder.verify(name);
         }
-        keepOnly(folder, names);
+        keepOnly(folder, Set.copyOf(names));
+    }
+
+    /** Returns once these files of a checkpoint, and their names, would outlive a loss of power. */
+    public static void sync(Directory folder, List<Identity> files) throws IOException {
+        Directory disk = DeferringFolder.below(folder);
+        disk.sync(files.stream().map(Identity::name).toList());
+        disk.syncMetaData();
     }
 
     public static void keepOnly(Directory folder, Set<String> names) throws IOException {

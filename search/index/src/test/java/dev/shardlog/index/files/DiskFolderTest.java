@@ -3,7 +3,6 @@ package dev.shardlog.index.files;
 import static dev.shardlog.index.files.WriteBack.PIECE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -55,7 +54,6 @@ class DiskFolderTest {
 
     /** Without that, nearly every indexer replays from a snapshot after a power loss. */
     @Test
-    @KnownBug(id = "hang-2004", failsWith = "files that reached the disk")
     void aCheckpointsFilesSurviveAPowerLoss(@TempDir Path home) throws IOException {
         try (Recording syncs = new Recording();
                 DiskFolder checkpointed = new DiskFolder(home.resolve("partition"))) {
