@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.ArrayList;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Layout;
@@ -151,11 +152,17 @@ final class HostedPartitions {
                 .thenApply(all -> Done.DONE);
     }
 
-    AskProgress.Report progress(List<Integer> shards) {
-        return new AskProgress.Report(hosted.values().stream()
-                .filter(this::isAsked)
-                .flatMap(copy -> shards.stream().flatMap(shard -> copy.progress(shard).stream()))
-                .toList());
+    AskProgress.Report progress(List<Integer> shards, boolean warm) {
+        List<AskProgress.Progress> open = new ArrayList<>();
+        List<Integer> opening = new ArrayList<>();
+        for (HostedPartition copy : hosted.values().stream().filter(this::isAsked).toList()) {
+            for (int shard : shards) {
+                if (copy.partition().has(shard)) {
+                    copy.progress(shard).filter(known -> warm).ifPresentOrElse(open::add, () -> opening.add(shard));
+                }
+            }
+        }
+        return new AskProgress.Report(open, opening);
     }
 
     /** Takes back what it has passed and may need after all. */

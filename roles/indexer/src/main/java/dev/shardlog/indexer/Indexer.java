@@ -199,7 +199,7 @@ public final class Indexer {
                                 asked.asker().maxStalenessMillis())));
         served.serve(
                 AskProgress.class,
-                asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
+                asked -> CompletableFuture.completedFuture(hosted.progress(asked.shards(), warm)));
         served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         served.serve(
                 AppliedPositions.Ask.class,

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.segments;
 
+import java.util.ArrayList;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
@@ -29,8 +31,8 @@ final class Transfer {
         /** Searches wait for it. */
         FRESH(4, Duration.ZERO),
 
-        /** Up to 250 MB a second, since a partition lacks a copy, and a reload makes new files at about 80. */
-        LOAN(4, Duration.ofMillis(2)),
+        /** As fast as one worker writes, since a partition lacks a copy. */
+        LOAN(16, Duration.ZERO),
 
         /** Up to 100 MB a second. */
         MERGED(2, Duration.ofMillis(5));
@@ -135,9 +137,14 @@ final class Transfer {
             askedBytes += node.pieceBytes;
         }
         CompletableFuture<Done> paced = pace.gap.isZero() ? Done.now() : node.loop.sleep(pace.gap);
+        // On a busy node a turn of the loop takes longer than writing a piece.
+        List<CompletableFuture<Piece>> next = new ArrayList<>(List.of(asked.removeFirst()));
+        while (pace == Pace.LOAN && next.size() < pace.window / 2 && !asked.isEmpty()) {
+            next.add(asked.removeFirst());
+        }
         node.loop.when(
-                asked.removeFirst()
-                        .thenCompose(piece -> worker.run(() -> write(piece)))
+                Futures.all(next)
+                        .thenCompose(pieces -> worker.run(() -> write(pieces)))
                         .thenCompose(written -> paced),
                 written -> step(source),
                 this::giveUp);
@@ -151,7 +158,14 @@ final class Transfer {
         });
     }
 
-    private Done write(Piece piece) throws IOException {
+    private Done write(List<Piece> pieces) throws IOException {
+        for (Piece piece : pieces) {
+            write(piece);
+        }
+        return Done.DONE;
+    }
+
+    private void write(Piece piece) throws IOException {
         if (writtenBytes == 0) {
             begin(piece.files());
         }
@@ -182,7 +196,6 @@ final class Transfer {
                 finished++;
             }
         }
-        return Done.DONE;
     }
 
     private void begin(List<IndexFiles.Identity> listed) throws IOException {

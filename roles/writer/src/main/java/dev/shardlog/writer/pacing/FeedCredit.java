@@ -72,6 +72,10 @@ public final class FeedCredit {
     /** A feed that was refused is back within this time. Once all is searchable, a quarter of it is enough. */
     private static final double CALM_S = 2;
 
+    /** A copy that is being opened has to replay all that is written meanwhile. So a flood then gets this share of the others' speed. */
+    private static final double SHARE_WHILE_OPENING = 0.125;
+
+    private final Openings openings = new Openings();
     private final Map<String, Copy> copies = new TreeMap<>();
     private List<Copy> sound = List.of();
     private double share = 1;
@@ -176,6 +180,7 @@ public final class FeedCredit {
     /** @param ownedShare this writer's share of the partition's shards */
     void assign(Collection<String> replicas, double ownedShare) {
         copies.keySet().retainAll(replicas);
+        openings.retainAll(replicas);
         usualPerS *= ownedShare / share;
         share = ownedShare;
     }
@@ -183,7 +188,12 @@ public final class FeedCredit {
     /** @param tails by shard, the end of the released writes when the indexer was asked */
     void hear(String indexer, List<Progress> shards, Map<Integer, Long> tails, long nowNs) {
         copies.computeIfAbsent(indexer, name -> new Copy(nowNs)).hear(shards, tails, limited, nowNs);
+        openings.hearOpen(indexer, shards.getFirst().recovering());
         update(nowNs);
+    }
+
+    void hearOpening(String indexer, long nowNs) {
+        openings.hearOpening(indexer, nowNs);
     }
 
     /** Call it a few times a second, or copies that have fallen silent are never left out. */
@@ -247,7 +257,7 @@ public final class FeedCredit {
                             indexers,
                             copy -> copy.hasTextBacklog ? copy.indexing.rate(Double.MAX_VALUE) : Double.MAX_VALUE));
         }
-        rate = Math.min(rate, Math.max(isSteady() ? assuredPerS : 0, rateToRecover(heard)));
+        rate = Math.min(rate, Math.max(isSteady() ? assuredPerS : 0, Math.min(rateToRecover(heard), rateToOpen(nowNs))));
         rate = full ? 0 : Math.max(LEAST_PER_S, rate);
         learn(!limited, nowNs);
     }
@@ -260,6 +270,11 @@ public final class FeedCredit {
                 .mapToDouble(copy -> copy.throughput() / 2)
                 .min()
                 .orElse(Double.MAX_VALUE);
+    }
+
+    private double rateToOpen(long nowNs) {
+        double throughput = followsIndexing ? Math.min(speed, mostIndexedPerS) : speed;
+        return openings.isAnyAwaited(nowNs) ? SHARE_WHILE_OPENING * throughput : Double.MAX_VALUE;
     }
 
     /** One whose buffer is full applies only as fast as it indexes, so either stage may show that it is sound. */

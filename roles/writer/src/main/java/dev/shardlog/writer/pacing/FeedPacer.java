@@ -171,6 +171,12 @@ public final class FeedPacer {
                         .add(progress);
             }
         }
+        for (int number : report.opening()) {
+            OwnedShard shard = shards.get(number);
+            if (shard != null) {
+                shard.credit.hearOpening(indexer, loop.awakeNs());
+            }
+        }
         byPartition.forEach((credit, progress) -> {
             credit.hear(indexer, progress, tails, loop.awakeNs());
             if (credit.needsNews()) {

@@ -522,4 +522,31 @@ class FeedCreditTest {
         }
         assertThat(taken).isBetween(SPEED, 2 * SPEED);
     }
+
+    /** Returns the mean rate of these seconds. */
+    private long feedWhileSecondOpens(int perSecond, int seconds) {
+        second.answers = false;
+        long taken = 0;
+        for (int nth = 0; nth < seconds; nth++) {
+            credit.hearOpening(second.name, nowNs());
+            taken += feed(perSecond, 1);
+        }
+        return taken / seconds;
+    }
+
+    @Test
+    void aFloodWaitsForACopyThatIsBeingOpenedButNotForEver() {
+        feed(LIGHT, 20);
+        feed(3 * SPEED, 10);
+        assertThat(feedWhileSecondOpens(3 * SPEED, 25)).isBetween(SPEED / 20L, SPEED / 5L);
+        feedWhileSecondOpens(3 * SPEED, 10);
+        assertThat(feedWhileSecondOpens(3 * SPEED, 20)).isGreaterThan(SPEED * 90L / 100);
+    }
+
+    @Test
+    void aSteadyLoadDoesNot() {
+        feed(SPEED / 2, 30);
+        feedWhileSecondOpens(SPEED / 2, 20);
+        assertThat(turnedAway).isZero();
+    }
 }

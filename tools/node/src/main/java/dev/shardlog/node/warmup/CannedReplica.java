@@ -49,7 +49,7 @@ final class CannedReplica {
 
     void serveOn(Network network) {
         network.serve(IndexerMessages.AwaitSearchable.class, asked -> Done.now());
-        network.serve(AskProgress.class, asked -> completedFuture(new AskProgress.Report(List.of())));
+        network.serve(AskProgress.class, asked -> completedFuture(new AskProgress.Report(List.of(), List.of())));
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> completedFuture(new IndexerMessages.Found(true, document(), -1, get.tail())));
