@@ -54,6 +54,9 @@ public record Condition(
     public static final String SEGMENT_FIELDS = "segment_fields";
     public static final String FREE_FIELDS = "free_fields";
 
+    /** How late an indexer's timers have lately run, on average. */
+    public static final String LOOP_DELAY_MILLIS = "loop_delay_millis";
+
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 

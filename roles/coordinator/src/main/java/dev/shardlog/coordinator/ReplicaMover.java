@@ -27,6 +27,7 @@ final class ReplicaMover {
     private final Stopwatches waits = new Stopwatches();
     private final PartitionSizer sizer = new PartitionSizer();
     private final BuildDeadline deadline = new BuildDeadline();
+    private final StarvedIndexers starved = new StarvedIndexers();
     private List<String> problems = List.of();
 
     /** What the layout was last found right for. Placing a large fleet is too slow to repeat for nothing. */
@@ -59,6 +60,10 @@ final class ReplicaMover {
         CopyReports reports = new CopyReports(state, conditions);
         int replicas = state.settings().replicas();
         OptionalInt count = sizer.decide(state, fleet, reports, nowNs);
+        Optional<Layout> relieved = starved.relieve(layout, replicas, fleet, reports, nowNs);
+        if (relieved.isPresent()) {
+            return relieved.map(LayoutCommand.Rearrange::new);
+        }
         List<Object> inputs = List.of(layout.version(), fleet, count);
         if (inputs.equals(settledFor)) {
             return Optional.empty();

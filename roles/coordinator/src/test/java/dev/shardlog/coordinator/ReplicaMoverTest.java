@@ -35,6 +35,7 @@ final class ReplicaMoverTest {
     private static final Duration SOON = Duration.ofMinutes(3);
 
     private final Set<String> behind = new HashSet<>();
+    private final Set<String> starved = new HashSet<>();
     private ClusterState state = ClusterState.UNCREATED;
     private long nowNs;
     private ReplicaMover mover = new ReplicaMover(() -> nowNs);
@@ -88,6 +89,8 @@ final class ReplicaMoverTest {
                         new Condition(
                                 "",
                                 Map.of(
+                                        Condition.LOOP_DELAY_MILLIS,
+                                        starved.contains(name) ? 50L : 0L,
                                         Condition.FREE_BYTES,
                                         freeBytes,
                                         Condition.SEGMENT_FIELDS,
@@ -354,5 +357,37 @@ final class ReplicaMoverTest {
         }
         assertThat(state.layout().next())
                 .noneMatch(each -> each.id() == first || each.holders().contains("i0"));
+    }
+
+    /** Returns the first of three replicas, of which each has one spare in its zone. */
+    private String oneWithASpare() {
+        create(6, 3, false);
+        set(3, 1);
+        return after(SOON).replicasOf(0).getFirst();
+    }
+
+    @Test
+    void aCopyLeavesAStarvedIndexerForTheSpareOfItsZoneAndDoesNotComeBack() {
+        String first = oneWithASpare();
+        starved.add(first);
+        List<String> relieved = after(SOON).replicasOf(0);
+        assertThat(relieved).doesNotContain(first).extracting(state::zoneOf).hasSize(3).doesNotHaveDuplicates();
+
+        starved.clear();
+        starved.addAll(relieved.stream().filter(name -> state.zoneOf(name).equals(state.zoneOf(first))).toList());
+        assertThat(after(Duration.ofMinutes(30)).replicasOf(0)).isEqualTo(relieved);
+    }
+
+    @Test
+    void nothingMovesForAShortSpellOrIfTheSparesAreStarvedToo() {
+        String first = oneWithASpare();
+        Layout before = state.layout();
+        starved.add(first);
+        after(STEP.multipliedBy(2));
+        starved.clear();
+        assertThat(after(SOON)).isEqualTo(before);
+
+        starved.addAll(state.members().keySet());
+        assertThat(after(SOON)).isEqualTo(before);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.resources.LoopDelay;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -81,6 +82,7 @@ public final class Indexer {
     private final HostedPartitions hosted;
     private final BaseKeeper bases;
     private final Exports exports;
+    private final LoopDelay delay;
 
     private boolean warm = true;
     private volatile boolean searched;
@@ -144,6 +146,7 @@ public final class Indexer {
         ChangeReplays pastChanges = new ChangeReplays(around);
         this.bases = new BaseKeeper(around);
         this.exports = new Exports(around);
+        this.delay = new LoopDelay(loop);
         this.hosted = new HostedPartitions(around, folderIds -> {
             replays.tidy(folderIds);
             pastChanges.tidy(folderIds);
@@ -289,6 +292,7 @@ public final class Indexer {
         around.fields().noteMetadata(state.values().size());
         around.memory().balance();
         around.claims().tick();
+        delay.probe();
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
         Map<String, Long> figures = new TreeMap<>(around.exchange().figures());
@@ -310,6 +314,7 @@ public final class Indexer {
         if (asked.stream().anyMatch(HostedPartition::isRecoverableAgeUnsure)) {
             figures.put(Condition.RECOVERABLE_AGE_MILLIS + Condition.UNSURE, 1L);
         }
+        figures.put(Condition.LOOP_DELAY_MILLIS, delay.millis());
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());

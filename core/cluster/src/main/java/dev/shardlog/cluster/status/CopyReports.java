@@ -48,6 +48,11 @@ public record CopyReports(ClusterState state, Map<String, Condition> conditions)
         return figure(indexer, Condition.FREE_FIELDS, Long.MAX_VALUE);
     }
 
+    /** -1 if it has not said. */
+    public long loopDelayMillis(String indexer) {
+        return isUp(indexer) ? figure(indexer, Condition.LOOP_DELAY_MILLIS, -1) : -1;
+    }
+
     private long figure(String indexer, String name, long unsaid) {
         return conditions.getOrDefault(indexer, Condition.STARTING).figures().getOrDefault(name, unsaid);
     }

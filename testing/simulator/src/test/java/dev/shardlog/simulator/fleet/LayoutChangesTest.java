@@ -16,7 +16,6 @@ import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimConsumer;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
@@ -278,7 +277,6 @@ final class LayoutChangesTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2012", failsWith = "the partition's indexers")
     void aPartitionLeavesStarvedMachinesForIdleOnes() {
         World world = new World(1);
         world.wires().skipEncoding();
