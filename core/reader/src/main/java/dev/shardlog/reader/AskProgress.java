@@ -1,8 +1,8 @@
 package dev.shardlog.reader;
 
-import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
@@ -27,5 +27,7 @@ public record AskProgress(List<Integer> shards) implements Request<AskProgress.R
 
     /** @param opening the shards whose copy is being fetched or opened, or is warming up, and so has no progress to tell yet */
     @Compact
-    public record Report(List<Progress> shards, @Since(value = 6, hint = true) List<Integer> opening) {}
+    public record Report(
+            List<Progress> shards,
+            @Since(value = 6, hint = true) List<Integer> opening) {}
 }

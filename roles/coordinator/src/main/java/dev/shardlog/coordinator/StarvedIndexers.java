@@ -49,7 +49,8 @@ final class StarvedIndexers {
             return Optional.empty();
         }
         for (Partition partition : layout.partitions()) {
-            for (String name : partition.staying().stream().filter(starved::contains).toList()) {
+            for (String name :
+                    partition.staying().stream().filter(starved::contains).toList()) {
                 Optional<Layout> moved = heirOf(name, partition, layout, fleet, reports)
                         .map(heir -> replacing(layout, partition, name, heir))
                         .filter(changed -> wouldStay(changed, replicas, fleet));
@@ -62,16 +63,20 @@ final class StarvedIndexers {
     }
 
     /** It keeps the partition's spread over zones and machines. */
-    private Optional<String> heirOf(String starved, Partition partition, Layout layout, Fleet fleet, CopyReports reports) {
+    private Optional<String> heirOf(
+            String starved, Partition partition, Layout layout, Fleet fleet, CopyReports reports) {
         boolean oneHost = Set.copyOf(fleet.hosts().values()).size() <= 1;
         return fleet.zones().keySet().stream()
-                .filter(name -> Objects.equals(fleet.zones().get(name), fleet.zones().get(starved)))
+                .filter(name ->
+                        Objects.equals(fleet.zones().get(name), fleet.zones().get(starved)))
                 .filter(name -> reports.loopDelayMillis(name) >= 0 && reports.loopDelayMillis(name) <= SOUND_MILLIS)
-                .filter(name -> !provedNs.containsKey(name) && layout.heldBy(name).isEmpty())
+                .filter(name ->
+                        !provedNs.containsKey(name) && layout.heldBy(name).isEmpty())
                 .filter(name -> reports.freeBytes(name) > Layout.ROOM_TO_BUILD * (double) reports.bytesOf(partition))
                 .filter(name -> oneHost
                         || partition.holders().stream()
-                                .noneMatch(holder -> Objects.equals(fleet.hosts().get(holder), fleet.hosts().get(name))))
+                                .noneMatch(holder -> Objects.equals(
+                                        fleet.hosts().get(holder), fleet.hosts().get(name))))
                 .findFirst();
     }
 
@@ -89,6 +94,7 @@ final class StarvedIndexers {
         List<Partition> partitions = layout.partitions();
         List<List<String>> wanted = fleet.place(partitions, replicas);
         return IntStream.range(0, partitions.size())
-                .allMatch(nth -> Set.copyOf(wanted.get(nth)).equals(Set.copyOf(partitions.get(nth).staying())));
+                .allMatch(nth -> Set.copyOf(wanted.get(nth))
+                        .equals(Set.copyOf(partitions.get(nth).staying())));
     }
 }

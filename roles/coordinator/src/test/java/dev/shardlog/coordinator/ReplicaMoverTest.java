@@ -371,10 +371,16 @@ final class ReplicaMoverTest {
         String first = oneWithASpare();
         starved.add(first);
         List<String> relieved = after(SOON).replicasOf(0);
-        assertThat(relieved).doesNotContain(first).extracting(state::zoneOf).hasSize(3).doesNotHaveDuplicates();
+        assertThat(relieved)
+                .doesNotContain(first)
+                .extracting(state::zoneOf)
+                .hasSize(3)
+                .doesNotHaveDuplicates();
 
         starved.clear();
-        starved.addAll(relieved.stream().filter(name -> state.zoneOf(name).equals(state.zoneOf(first))).toList());
+        starved.addAll(relieved.stream()
+                .filter(name -> state.zoneOf(name).equals(state.zoneOf(first)))
+                .toList());
         assertThat(after(Duration.ofMinutes(30)).replicasOf(0)).isEqualTo(relieved);
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.ArrayList;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Layout;
@@ -17,6 +16,7 @@ import dev.shardlog.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -155,7 +155,8 @@ final class HostedPartitions {
     AskProgress.Report progress(List<Integer> shards, boolean warm) {
         List<AskProgress.Progress> open = new ArrayList<>();
         List<Integer> opening = new ArrayList<>();
-        for (HostedPartition copy : hosted.values().stream().filter(this::isAsked).toList()) {
+        for (HostedPartition copy :
+                hosted.values().stream().filter(this::isAsked).toList()) {
             for (int shard : shards) {
                 if (copy.partition().has(shard)) {
                     copy.progress(shard).filter(known -> warm).ifPresentOrElse(open::add, () -> opening.add(shard));

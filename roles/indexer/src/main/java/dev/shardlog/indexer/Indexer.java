@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.resources.LoopDelay;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -26,6 +25,7 @@ import dev.shardlog.indexer.resources.IndexFolders;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.resources.IndexerMemory;
 import dev.shardlog.indexer.resources.IndexerTuning;
+import dev.shardlog.indexer.resources.LoopDelay;
 import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.indexer.search.Searches;
 import dev.shardlog.indexer.segments.SegmentExchange;
@@ -201,8 +201,7 @@ public final class Indexer {
                                 asked.evenIfLagging(),
                                 asked.asker().maxStalenessMillis())));
         served.serve(
-                AskProgress.class,
-                asked -> CompletableFuture.completedFuture(hosted.progress(asked.shards(), warm)));
+                AskProgress.class, asked -> CompletableFuture.completedFuture(hosted.progress(asked.shards(), warm)));
         served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         served.serve(
                 AppliedPositions.Ask.class,

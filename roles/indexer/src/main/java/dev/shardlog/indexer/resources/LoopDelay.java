@@ -23,7 +23,8 @@ public final class LoopDelay {
     public void probe() {
         long dueNs = loop.nowNs() + PROBE.toNanos();
         loop.schedule(
-                PROBE, () -> meanNs += (Math.clamp(loop.nowNs() - dueNs, 0, MOST_COUNTED_NS) - meanNs) / PROBES_REMEMBERED);
+                PROBE,
+                () -> meanNs += (Math.clamp(loop.nowNs() - dueNs, 0, MOST_COUNTED_NS) - meanNs) / PROBES_REMEMBERED);
     }
 
     public long millis() {

@@ -1,7 +1,5 @@
 package dev.shardlog.indexer.segments;
 
-import java.util.ArrayList;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
@@ -10,10 +8,12 @@ import dev.shardlog.indexer.segments.SegmentMessages.Read;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

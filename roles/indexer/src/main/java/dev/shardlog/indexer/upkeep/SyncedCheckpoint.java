@@ -102,7 +102,8 @@ final class SyncedCheckpoint {
     }
 
     private CompletableFuture<Done> sync(IndexStore open, Kept next) {
-        Set<IndexFiles.Identity> onDisk = kept == null ? Set.of() : Set.copyOf(kept.pin().files());
+        Set<IndexFiles.Identity> onDisk =
+                kept == null ? Set.of() : Set.copyOf(kept.pin().files());
         List<IndexFiles.Identity> added = next.pin().files().stream()
                 .filter(file -> !onDisk.contains(file))
                 .toList();

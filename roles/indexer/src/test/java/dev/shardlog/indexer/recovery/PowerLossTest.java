@@ -1,14 +1,15 @@
 package dev.shardlog.indexer.recovery;
 
-import dev.shardlog.cluster.Partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.indexer.MemoryFolders;
 import dev.shardlog.indexer.Rig;
 import dev.shardlog.indexer.snapshot.Snapshot;
-import dev.shardlog.protocol.Write;import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +118,8 @@ class PowerLossTest {
         rig.world.runFor(Duration.ofSeconds(70));
 
         assertThat(disk.synced).hasSize(synced).doesNotHaveDuplicates();
-        assertThat(disk.open(0).listAll()).filteredOn(name -> name.startsWith("checkpoint-")).hasSizeBetween(1, 2);
+        assertThat(disk.open(0).listAll())
+                .filteredOn(name -> name.startsWith("checkpoint-"))
+                .hasSizeBetween(1, 2);
     }
 }

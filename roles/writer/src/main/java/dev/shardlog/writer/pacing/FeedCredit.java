@@ -257,7 +257,8 @@ public final class FeedCredit {
                             indexers,
                             copy -> copy.hasTextBacklog ? copy.indexing.rate(Double.MAX_VALUE) : Double.MAX_VALUE));
         }
-        rate = Math.min(rate, Math.max(isSteady() ? assuredPerS : 0, Math.min(rateToRecover(heard), rateToOpen(nowNs))));
+        rate = Math.min(
+                rate, Math.max(isSteady() ? assuredPerS : 0, Math.min(rateToRecover(heard), rateToOpen(nowNs))));
         rate = full ? 0 : Math.max(LEAST_PER_S, rate);
         learn(!limited, nowNs);
     }

@@ -3,6 +3,7 @@ package dev.shardlog.index.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.files.DeferringFolder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +20,6 @@ import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
-import dev.shardlog.index.files.DeferringFolder;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 
@@ -86,7 +86,8 @@ public final class IndexFiles {
      */
     public static boolean verifyEarlier(CheckedFolder folder, String clusterId, List<Integer> shards, long[] floors)
             throws IOException {
-        for (String name : Checkpoint.namesIn(folder).reversed().stream().skip(1).toList()) {
+        for (String name :
+                Checkpoint.namesIn(folder).reversed().stream().skip(1).toList()) {
             try {
                 Checkpoint earlier = Checkpoint.read(folder, name);
                 List<String> names = filesOf(earlier, name, clusterId, shards);
