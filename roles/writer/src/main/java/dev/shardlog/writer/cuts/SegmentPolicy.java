@@ -275,7 +275,7 @@ public final class SegmentPolicy {
                 TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - log.current().openedNs())
                         - (lag.compareTo(LONG_LAG) > 0 ? ROLL_PUT_OFF.toMillis() : 0);
         return log.tail() > log.segment().start()
-                && (log.current().bytes() >= tuning.segmentBytes()
+                && (log.current().bytes() >= fullBytes(log)
                         || log.isSegmentFull()
                         || (openMillis >= ageMillis
                                 && openMillis
@@ -284,6 +284,11 @@ public final class SegmentPolicy {
                                                 SegmentAges.of(state).overdueMillis(log.shard()),
                                                 LogArchive.movesFrom(
                                                         state, log.segment().backend()))));
+    }
+
+    /** A roll writes the checkpoint again, so a segment with a large one takes at least as much in writes. */
+    private long fullBytes(ShardLog log) {
+        return Math.max(tuning.segmentBytes(), 2L * log.openingBytes());
     }
 
     /**
