@@ -94,15 +94,27 @@ The first may also have found no index. The note is in the metadata, so the rese
 
 **Tests.** `RepeatedDeletionsTest`, and the loops of both clients in `StockClientsTest`.
 
+## Dated by its connection
+
+A request was sent after its connection's opening or last answer. The node notes the metadata's version at each, and an order with no version first asks the leader whether an equal one has been answered since (`ConnectionDate`).
+If so it gets 503, unless it would change nothing. A caller that still waits resends on a connection with a later date.
+
+| Refused | |
+|---|---|
+| After any order about the same thing during the silence | Not taken. A client that creates through one pooled connection and deletes through another would fail |
+| After an equal order, at any silence | Not taken. A test suite that deletes and creates over three nodes in turn would fail |
+| **After an equal order, at 0.1 s of silence on a new connection, or 2 s on a reused one** | Taken. No stock client opens a connection and then waits, and none gives up within 2 s. On a reused one, orders that only add are spared, and so are requests that a proxy has marked |
+| Nothing, but idle connections are closed at each order | Not built. Any request that crosses the closing would fail, searches too |
+
+**Cost.** Such an order takes one more commit. A program that repeats a deletion within two minutes, on a pooled connection that it has not used since before the first, gets one 503. That takes several hosts, whose clients resend, or a proxy that adds no header.
+
+**Tests.** `LateRequestsTest.aLateCopyOfAnOrderChangesNothing` with `HELD`, for every route, and the four tests of reused connections beside it.
+
 ## What is left
 
-Any other client's late deletion still acts. So does one that comes after 15 minutes, or within 10 s after another late copy was refused, and any other kind of order.
-
-Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from
-a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients
-send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
-whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
-The way out is the header.
-This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
+A proxy can hold a request with no version, and then open a connection for it, or take one that has just been answered. The node then receives the same bytes, at the same moment, as from
+a client that has just sent a second `DELETE /products` on purpose. No rule at the node can separate them, however long it waits: stock clients send no date and no id. So it carries out both, or refuses both.
+Refusing both once was tried, and fails `curl` and the Java client in plain use. The way out is the header. This part stays open, with a test in `LateRequestsTest` that is expected to fail.
+So do the cases that the table spares, and a late order of which no copy was answered.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.

@@ -86,6 +86,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean draining;
     private boolean inputEnded;
     private HttpMemory.Share share;
+    private HttpServer.Silence silence;
 
     /** The request whose body is wanted. */
     private @Nullable HttpRequest head;
@@ -113,6 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.decoder = decoder;
         this.share = requests.hold(0);
         this.handler = handler;
+        this.silence = new HttpServer.Silence(loop.nowNs(), handler.mark(), true);
     }
 
     @Override
@@ -281,7 +283,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 request.headers(),
                 whole,
                 () -> inputEnded || !channel.isActive(),
-                number);
+                number, silence);
         if (seat.isCrowded() && handler.mayWaitLong(call)) {
             answer(channel, request, handler.refusal(429, CROWDED));
             return;
@@ -341,6 +343,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         body = EMPTY;
         bodyLength = 0;
         state = State.REPLYING;
+        silence = new HttpServer.Silence(loop.nowNs(), handler.mark(), false);
         exchangeBytes = Math.min(response.content().readableBytes(), SMALL_ANSWER_BYTES);
         response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
         channel.writeAndFlush(response).addListener(sent -> {

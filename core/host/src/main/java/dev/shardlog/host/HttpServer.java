@@ -29,14 +29,26 @@ public final class HttpServer implements AutoCloseable {
     private static final double PART_OF_FILES = 0.5;
 
     /**
+     * Since when a connection had been silent before a request: its opening, or its last answer. The request was sent no earlier.
+     *
+     * @param mark the {@link Handler#mark} of then
+     */
+    public record Silence(long sinceNs, long mark, boolean isSinceOpening) {}
+
+    /**
      * A whole request.
      *
      * @param uri the path and the query, still percent-encoded
      * @param hungUp whether the client is known by now to have closed the connection, or its own half. Ask on the loop
      * @param connection a random number for the connection that it came on; 0 if there is none
+     * @param silence null if there is no connection
      */
     public record Call(
-            String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection) {
+            String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection, @Nullable Silence silence) {
+        public Call(String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection) {
+            this(method, uri, headers, body, hungUp, connection, null);
+        }
+
         /** One from within the process. */
         public Call(String method, String uri, HttpHeaders headers, byte[] body) {
             this(method, uri, headers, body, () -> false, 0);
@@ -61,6 +73,11 @@ public final class HttpServer implements AutoCloseable {
         /** May answer from the headers alone, so that a stranger's body is never held. */
         default @Nullable Reply screen(HttpRequest head) {
             return null;
+        }
+
+        /** The present, in the handler's own terms, for a later request's {@link Silence}. */
+        default long mark() {
+            return 0;
         }
 
         /** Whether the call is a read that may hold its connection for long. Such reads leave room for all else. */

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.gateway.http.ConnectionDate;
 import static dev.shardlog.gateway.http.Permission.ANY_TOKEN;
 import static dev.shardlog.gateway.http.Permission.MONITOR;
 import static dev.shardlog.gateway.http.Permission.OPERATE;
@@ -330,7 +331,7 @@ public final class Gateway implements HttpServer.Handler {
         } catch (Failure refused) {
             return completedFuture(turnAway(request, refused));
         }
-        Arrival arrival = arrivals.of(request.hungUp());
+        Arrival arrival = arrivals.of(request.hungUp()).with(ConnectionDate.of(request, loop));
         RouteTable.Match match = routes.match(request, caller, arrival, offload);
         IntConsumer finished = metrics.start(match.route()).andThen(meter.start(match.route()));
         long startedNs = loop.nowNs();
@@ -405,6 +406,11 @@ public final class Gateway implements HttpServer.Handler {
     @Override
     public boolean mayWaitLong(HttpServer.Call request) {
         return routeOf(request).permission() == READ;
+    }
+
+    @Override
+    public long mark() {
+        return arrivals.dating();
     }
 
     @Override

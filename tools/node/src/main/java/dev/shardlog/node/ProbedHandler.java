@@ -43,6 +43,11 @@ record ProbedHandler(Probes probes, HttpServer.Handler api) implements HttpServe
     }
 
     @Override
+    public long mark() {
+        return api.mark();
+    }
+
+    @Override
     public boolean mayWaitLong(HttpServer.Call call) {
         return api.mayWaitLong(call);
     }

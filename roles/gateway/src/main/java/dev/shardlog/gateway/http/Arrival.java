@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.http;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Metadata;
@@ -20,6 +21,7 @@ import java.util.function.LongSupplier;
  * @param version of the metadata that the node had then
  * @param nextVersion the version that a request would get if it were read now
  * @param maySend whether its writes may go to a shard now: not while a stall may have outlasted its caller
+ * @param connection null if it came on none
  */
 public record Arrival(
         long estimateNs,
@@ -28,11 +30,20 @@ public record Arrival(
         boolean followsStall,
         LongSupplier nextVersion,
         BooleanSupplier hungUp,
-        BooleanSupplier maySend) {
+        BooleanSupplier maySend,
+        @Nullable ConnectionDate connection) {
     /** Far below any stock client's timeout. */
     static final Duration PROMPT = Duration.ofSeconds(2);
 
     private static final Duration TURN = Duration.ofMillis(1);
+
+    public Arrival(long estimateNs, long earliestNs, long version, boolean followsStall, LongSupplier nextVersion, BooleanSupplier hungUp, BooleanSupplier maySend) {
+        this(estimateNs, earliestNs, version, followsStall, nextVersion, hungUp, maySend, null);
+    }
+
+    public Arrival with(@Nullable ConnectionDate date) {
+        return new Arrival(estimateNs, earliestNs, version, followsStall, nextVersion, hungUp, maySend, date);
+    }
 
     /** Whether it is too soon for a caller that keeps its connection open to have had an answer elsewhere. */
     boolean isPrompt(Loop loop) {

@@ -99,6 +99,11 @@ public final class Arrivals {
         dating = stalls.isEmpty() ? version : stalls.getFirst().version();
     }
 
+    /** A version that the metadata has reached, so that whatever is sent from now on is later. */
+    public long dating() {
+        return dating;
+    }
+
     /** For a request that is being read. */
     public Arrival of(BooleanSupplier hungUp) {
         look();

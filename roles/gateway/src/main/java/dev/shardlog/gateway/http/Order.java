@@ -28,7 +28,7 @@ import java.util.function.Function;
  *
  * <p>While a request with no version is {@linkplain Arrival#isPrompt prompt}, it may still follow some orders that land after its date:
  * those that it merely shares a subject with, and those about the same thing if it only adds or was given together with them. It never
- * follows a copy of itself, whose caller may have gone on.
+ * follows a copy of itself, whose caller may have gone on. Its {@link ConnectionDate} can show that of a copy from before its arrival too.
  */
 public final class Order {
     /** What a late copy could do. */
@@ -72,6 +72,9 @@ public final class Order {
     /** The subject that only its copies have. */
     private final String copies;
 
+    /** The subject that only requests of the same bytes have. */
+    private final String repeats;
+
     private long asOf;
     private CompletableFuture<?> spread = Done.now();
     private boolean needsFence = true;
@@ -83,7 +86,11 @@ public final class Order {
         this.tokens = intake.tokens;
         this.effect = effect;
         this.copies = Subjects.named("copies", subjects.yieldsTo() + new String(call.body(), UTF_8));
-        this.subjects = subjects.firm().isEmpty() ? subjects : subjects.and(copies);
+        ConnectionDate connection = call.arrival().connection();
+        this.repeats = connection == null ? copies : Subjects.named("repeats", connection.target() + copies);
+        this.subjects = subjects.firm().isEmpty()
+                ? subjects
+                : connection == null || version != null ? subjects.and(copies) : subjects.and(copies).and(repeats);
         this.call = call.with(this);
         this.stated = version != null;
         this.sentAt =
@@ -93,6 +100,26 @@ public final class Order {
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        ConnectionDate connection = call.arrival().connection();
+        if (stated || subjects.firm().isEmpty() || connection == null || connection.version() >= sentAt || !connection.mayBeLate(effect)) {
+            return commitAsOfArrival(command, patience);
+        }
+        // Only the leader knows when an equal order was last answered.
+        Command question = new Command.Ordered(
+                connection.version(), new Subjects(List.of(), List.of(repeats)), Command.Put.NOTHING);
+        return metadata.commit(question, patience)
+                .handle((state, error) ->
+                        error == null ? commitAsOfArrival(command, patience) : unlessDone(command, error))
+                .thenCompose(outcome -> outcome);
+    }
+
+    /** What overtook it may be a copy of its own, whose answer was lost. */
+    private CompletableFuture<ClusterState> unlessDone(Command command, Throwable error) {
+        ClusterState state = metadata.state();
+        return isOvertaken(error) && state.isUnchangedBy(command) ? completedFuture(state) : failedFuture(error);
+    }
+
+    private CompletableFuture<ClusterState> commitAsOfArrival(Command command, Duration patience) {
         // This node may have heard of a revocation only when the endpoint read the metadata.
         tokens.identify(Authorization.token(call.headers()));
         // A caller that states a version may have closed only its own half, and still wait.
@@ -108,15 +135,8 @@ public final class Order {
                     return startSpreading(state);
                 })
                 .exceptionallyCompose(error -> {
-                    if (!isOvertaken(error)) {
-                        return failedFuture(error);
-                    }
-                    if (mayBeDatedAnew() && metadata.state().version() > triedAsOf) {
-                        return commit(command, patience);
-                    }
-                    // What overtook it may be a copy of its own, whose answer was lost.
-                    ClusterState state = metadata.state();
-                    return state.isUnchangedBy(command) ? completedFuture(state) : failedFuture(error);
+                    boolean goesAgain = isOvertaken(error) && mayBeDatedAnew() && metadata.state().version() > triedAsOf;
+                    return goesAgain ? commitAsOfArrival(command, patience) : unlessDone(command, error);
                 });
     }
 
@@ -134,8 +154,9 @@ public final class Order {
     /** For an order that acts while the metadata has no leader, so that nothing can overtake it. */
     public void actWithoutLeader() {
         call.arrival().requireCaller();
-        if (!call.arrival().isPrompt(loop)) {
-            throw Failure.retryable("nothing was changed, because the request may have waited too long at this node");
+        ConnectionDate connection = call.arrival().connection();
+        if (!call.arrival().isPrompt(loop) || (connection != null && connection.isHeldUp())) {
+            throw Failure.retryable("nothing was changed, because the request may have waited too long");
         }
         needsFence = metadata.reachable();
     }

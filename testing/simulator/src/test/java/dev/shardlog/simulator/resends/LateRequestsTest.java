@@ -58,7 +58,9 @@ final class LateRequestsTest {
         /** It lies in the socket of a paused node, and its connection stays open. */
         PAUSED,
         /** The network delivers it late, with the end of its connection. */
-        ABANDONED
+        ABANDONED,
+        /** The network delivers it late on the connection that was opened for it, and keeps that open. */
+        HELD
     }
 
     /** After {@code before}, a request is answered, and {@code afterwards} lets its copy do harm. */
@@ -75,6 +77,14 @@ final class LateRequestsTest {
     }
 
     private CompletableFuture<Answer> send(String node, String request, HttpHeaders headers, boolean hungUp) {
+        return send(node, request, headers, hungUp, silenceFromNow(node, true));
+    }
+
+    private HttpServer.Silence silenceFromNow(String node, boolean isOpening) {
+        return new HttpServer.Silence(cluster.node(node).nowNs(), cluster.gateway(node).mark(), isOpening);
+    }
+
+    private CompletableFuture<Answer> send(String node, String request, HttpHeaders headers, boolean hungUp, HttpServer.Silence silence) {
         String[] words = (request.replace('\'', '"') + " ").split(" ", 3);
         HttpServer.Call call = new HttpServer.Call(
                 words[0],
@@ -82,7 +92,7 @@ final class LateRequestsTest {
                 headers.set("Authorization", "Bearer " + SimRoles.TOKEN),
                 words[2].strip().getBytes(UTF_8),
                 () -> hungUp,
-                0);
+                0, silence);
         CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
         SimNode server = cluster.node(node);
         server.execute(() -> server.when(cluster.gateway(node).answer(call), reply::complete, server::fail));
@@ -268,6 +278,7 @@ final class LateRequestsTest {
             story.before().run();
             world.runFor(Duration.ofSeconds(1));
             HttpHeaders headers = delay == Delay.STATED ? asOfNow() : new DefaultHttpHeaders();
+            HttpServer.Silence opened = silenceFromNow(SLOW, true);
             if (delay == Delay.PAUSED) {
                 pause();
             }
@@ -277,7 +288,7 @@ final class LateRequestsTest {
             List<JsonNode> before = history();
 
             cluster.node(SLOW).resume();
-            Answer late = world.await(send(SLOW, story.request(), headers, delay == Delay.ABANDONED));
+            Answer late = world.await(send(SLOW, story.request(), headers, delay == Delay.ABANDONED, delay == Delay.HELD ? opened : silenceFromNow(SLOW, true)));
             assertThat(late.status()).as("%s: %s", route, late).isEqualTo(503);
             assertThat(late.json().at("/error/reason").asString()).as(route).contains("nothing was changed");
             assertThat(history()).as(route).isEqualTo(before);
@@ -590,7 +601,51 @@ final class LateRequestsTest {
         assertThat(world.await(send(SLOW, mapping, headers, false)).status()).isEqualTo(200);
     }
 
-    /** The node cannot tell this copy from a second deletion that is meant. */
+    @Test
+    void aCopyThatIsLateOnAReusedConnectionIsRefusedUntilItsCallerResends() {
+        doing("PUT /blue").run();
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        world.runFor(Duration.ofSeconds(3));
+        doing("DELETE /blue", "PUT /blue").run();
+
+        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders())).isEqualTo(503);
+        assertThat(ask("GET /blue").status()).isEqualTo(200);
+        assertThat(deleteBlueAfter(silenceFromNow(SLOW, false), new DefaultHttpHeaders())).isEqualTo(200);
+    }
+
+    @Test
+    void anIdleConnectionMayFollowOtherOrdersAboutItsIndex() {
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        world.runFor(Duration.ofSeconds(3));
+        doing("PUT /blue", "PUT /blue/_alias/shop").run();
+
+        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders())).isEqualTo(200);
+    }
+
+    @Test
+    void aQuickLoopMayTakeItsConnectionsInTurn() {
+        doing("PUT /blue").run();
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        doing("DELETE /blue", "PUT /blue").run();
+
+        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders())).isEqualTo(200);
+    }
+
+    @Test
+    void soMayAProxyInAnyLoop() {
+        doing("PUT /blue").run();
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        world.runFor(Duration.ofSeconds(3));
+        doing("DELETE /blue", "PUT /blue").run();
+
+        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders().set("X-Forwarded-For", "192.0.2.1"))).isEqualTo(200);
+    }
+
+    private int deleteBlueAfter(HttpServer.Silence silence, HttpHeaders headers) {
+        return world.await(send(SLOW, "DELETE /blue", headers, false, silence)).status();
+    }
+
+    /** A proxy holds it, and only then connects. The node cannot tell this copy from a second deletion that is meant. */
     @Test
     @KnownBug(id = "loss-1", failsWith = "the index that was made since")
     void aCopyWithNoVersionThatTheNetworkDeliversLateOnAnOpenConnectionChangesNothing() {
