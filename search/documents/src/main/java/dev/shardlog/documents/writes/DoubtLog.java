@@ -1,5 +1,7 @@
 package dev.shardlog.documents.writes;
 
+import java.util.stream.Stream;
+import dev.shardlog.runtime.Since;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Names;
@@ -12,8 +14,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's documents whose state the upgrade from 0.2.0 had to guess, for the operator to check. They are {@link Notes} that each
- * name the one before, and they outlast the log.
+ * A shard's documents whose state had to be guessed after an upgrade, for the operator to check. They are {@link Notes} that each
+ * name the one before, and they outlast the log. Those of {@link EarlierVerdicts} have a chain of their own, which 0.7.0 does not read.
  */
 public final class DoubtLog {
     /** It is stored, so add new ones at the end. */
@@ -21,7 +23,11 @@ public final class DoubtLog {
         SETTLED("a later write has shown what happened"),
         CONDITION_FAILED("its condition fails now, but release 0.2.0 may have applied it"),
         ONE_COPY("a replica of release 0.2.0 lacked this document, so it may have been deleted"),
-        COPIES_DIFFER("replicas of release 0.2.0 had different states of this document, and the later one was kept");
+        COPIES_DIFFER("replicas of release 0.2.0 had different states of this document, and the later one was kept"),
+        @Since(6)
+        EARLIER_MAPPING("it is applied, but release 0.5.0 or earlier refused it if the present mapping came first"),
+        @Since(6)
+        EARLIER_MAPPING_AND_MORE(EARLIER_MAPPING.reason + "; this shard lists no more such writes");
 
         private final String reason;
 
@@ -33,10 +39,19 @@ public final class DoubtLog {
     /** @param previous the position of the one that was added before it, or -1 */
     record Doubt(long position, long previous, String scope, String id, Cause cause) {}
 
+    /** A feed may have put the same doubt on every write. */
+    static final int MOST_GUESSES = 1000;
+
     private final Notes notes;
     private final Documents documents;
+    private final String chain;
 
     DoubtLog(Notes notes, Documents documents) {
+        this(notes, documents, "doubt/");
+    }
+
+    private DoubtLog(Notes notes, Documents documents, String chain) {
+        this.chain = chain;
         this.notes = notes;
         this.documents = documents;
     }
@@ -53,6 +68,21 @@ public final class DoubtLog {
         notes.keep(idOf(position), Wire.encode(new Doubt(position, newest(), scope, id, cause)));
         notes.keep(idOf("newest"), Wire.encode(position));
         return true;
+    }
+
+    /** For a write that is applied because an earlier mapping takes it. */
+    void addGuess(long position, String scope, String id) throws IOException {
+        DoubtLog guesses = guesses();
+        byte[] note = notes.read(guesses.idOf("count"));
+        long count = (note == null ? 0 : Wire.decode(note, Long.class)) + 1;
+        Cause cause = count < MOST_GUESSES ? Cause.EARLIER_MAPPING : Cause.EARLIER_MAPPING_AND_MORE;
+        if (count <= MOST_GUESSES && guesses.add(position, scope, id, cause)) {
+            notes.keep(guesses.idOf("count"), Wire.encode(count));
+        }
+    }
+
+    private DoubtLog guesses() {
+        return new DoubtLog(notes, documents, "guess/");
     }
 
     /** Adds those of another copy that lie below a position. Returns whether any was new. */
@@ -78,7 +108,7 @@ public final class DoubtLog {
     /** By position. It leaves out deleted indexes, and documents that may have been deleted and now are. */
     public List<Rejection> list(Predicate<String> indexes) throws IOException {
         List<Rejection> found = new ArrayList<>();
-        for (Doubt doubt : unsettled()) {
+        for (Doubt doubt : Stream.concat(unsettled().stream(), guesses().unsettled().stream()).toList()) {
             String index = Names.nameOf(doubt.scope);
             if (indexes.test(index)
                     && doubt.scope.equals(notes.scopeOf(index))
@@ -114,6 +144,6 @@ public final class DoubtLog {
     }
 
     private String idOf(Object entry) {
-        return "doubt/" + notes.shard() + "/" + entry;
+        return chain + notes.shard() + "/" + entry;
     }
 }

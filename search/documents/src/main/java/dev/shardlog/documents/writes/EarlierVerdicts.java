@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Neither the log nor the metadata says whether the write or the field came first. So the write counts as taken if it can have been:
- * if some version of the mapping takes it, and has the fields of the document that it met. Every replica finds the same.
+ * if some version of the mapping takes it, and has the fields of the document that it met. Every replica finds the same, and
+ * one that had to guess says so in the {@link DoubtLog}.
  */
 record EarlierVerdicts(
         Supplier<MappingVersions> history,

@@ -365,6 +365,7 @@ public final class Effects {
             }
             byte[] source = patched == null ? null : patched.whole().source();
             Edit edit;
+            boolean isGuess = false;
             try {
                 edit = Verdicts.ofRecord(() -> Edit.of(parser, usable, turn.record(), conditions, source));
             } catch (Failure refused) {
@@ -377,6 +378,7 @@ public final class Effects {
                 if (edit == null) {
                     return rejected(refused);
                 }
+                isGuess = true;
             }
             if (!edit.missing().isEmpty()) {
                 GrownMapping grown = new GrownMapping(usable, edit.missing());
@@ -401,6 +403,9 @@ public final class Effects {
                     new Admission(documents, usable, turn.record()).whyNot(conditions, source, edit.source());
             if (unindexable != null) {
                 return Outcome.refused(Outcome.Kind.REJECTED, unindexable);
+            }
+            if (isGuess) {
+                notes.doubts().addGuess(position, mapping.index(), write.id());
             }
             documents.put(
                     notes.shard(), mapping, write.id(), new Document(write.id(), version, position, edit.source()));

@@ -153,6 +153,31 @@ class LaterMappingTest {
     }
 
     @Test
+    void suchAWriteIsListedAmongTheDoubts() throws IOException {
+        create("{'properties':{'price':{'type':'long'}}}");
+        change(NESTED);
+        assertThat(takes(RULES_OF_0_5, upsert("{'price':1}"))).isTrue();
+        assertThat(takes(RULES_OF_0_5, upsert("{'price':1,'variants.sku':null}"))).isTrue();
+
+        assertThat(shard.notes.doubts().list(index -> true)).singleElement().satisfies(doubt -> {
+            assertThat(doubt.position()).isOne();
+            assertThat(doubt.id()).isEqualTo("1");
+            assertThat(doubt.reason()).contains("refused it if the present mapping came first");
+        });
+    }
+
+    @Test
+    void theListOfSuchWritesSaysWhereItEnds() throws IOException {
+        create("{}");
+        change(NESTED);
+        shard.apply(RULES_OF_0_5, Collections.nCopies(DoubtLog.MOST_GUESSES + 5, upsert("{'variants.sku':null}")));
+
+        List<Rejection> doubts = shard.notes.doubts().list(index -> true);
+        assertThat(doubts).hasSize(DoubtLog.MOST_GUESSES);
+        assertThat(doubts.getLast().reason()).contains("lists no more");
+    }
+
+    @Test
     void noDatesPatternTakesADecimalThatAnUnmappedFieldRefuses() throws IOException {
         create("{}");
         assertThat(takes(upsert("{'day':2024e365}"))).isFalse();
