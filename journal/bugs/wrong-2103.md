@@ -9,6 +9,6 @@
 **Fix.** The shard still knows a copy of the claim from any other, so the resend offers the claims that the first copy can have made (`AbsenceGuesses`). With up to five names those are all, and a request that matches none gets its 409.
 Keeping the log for five minutes would have overridden the retention that an operator has set.
 
-**Cost.** Up to 64 more trips to a writer, only once the claim is gone. [wrong-2271](wrong-2271.md) is what remains.
+**Cost.** Up to 64 more trips to a writer, only once the claim is gone. [wrong-2271](wrong-2271.md) has the case of more names.
 
 **Test.** `KeyedResendTest.deletesKeepTheirAnswersOnceCleanupHasTakenTheirClaims`.

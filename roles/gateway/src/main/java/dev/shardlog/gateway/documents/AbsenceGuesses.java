@@ -1,5 +1,9 @@
 package dev.shardlog.gateway.documents;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,12 +30,27 @@ final class AbsenceGuesses {
         this.absentNow = absentNow;
     }
 
+    /** The places of the deletes, in groups of so few names that all guesses can be tried. */
+    static List<List<Integer>> partsOf(List<String> deleted) {
+        Map<String, Integer> numbers = new HashMap<>();
+        List<List<Integer>> parts = new ArrayList<>();
+        for (int place = 0; place < deleted.size(); place++) {
+            numbers.putIfAbsent(deleted.get(place), numbers.size());
+            int part = requireNonNull(numbers.get(deleted.get(place))) / FEW_NAMES;
+            if (part == parts.size()) {
+                parts.add(new ArrayList<>());
+            }
+            parts.get(part).add(place);
+        }
+        return parts;
+    }
+
     /** Whether the guesses leave nothing out. */
     boolean wereAll() {
         return names.size() <= FEW_NAMES;
     }
 
-    /** Null after the last. Of many names, it guesses that none was absent, that all were, or that one has come or gone. */
+    /** Null after the last. Of many names, it guesses that none was absent, that all were, or that one has come or gone. Only a claim from below {@link KeyClaims#PARTS_LEVEL} needs the last two. */
     @Nullable
     BitSet next() {
         int guess = made++;

@@ -354,7 +354,7 @@ final class ActionWriter {
                         .until(deadlineOf(request))
                         .run(request.bytes(), () -> IdempotencyKey.digestOf(request.items()))
                         .thenCompose(
-                                digest -> claims.claim(key, shard, digest, names, absent, () -> deadlineOf(request))))
+                                digest -> claims.claim(key, shard, digest, names, absent, state.format(), () -> deadlineOf(request))))
                 .thenCompose(claim -> {
                     refuse(deletes, claim.absent());
                     return writeClaimed(state, request, key.hash(), claim.ack().timestamp(), keepingTermsApart(state));

@@ -55,6 +55,11 @@ record IdempotencyKey(String sha256, Principal caller) {
         return shorten(digest(sha256 + caller.name()));
     }
 
+    /** For a further claim of the same request. */
+    long hashOfPart(long claimMicros, int part) {
+        return shorten(digest(hash() + " " + claimMicros + " " + part));
+    }
+
     /** Where earlier releases put this token's claim: 0.6.0 with those of tokens with the same indexes, and the others with everyone's. */
     List<ProducerId> ownerlessClaims() {
         ProducerId shared = ProducerId.ownerlessClaim(shorten(sha256));

@@ -146,7 +146,6 @@ class KeyedResendTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-2271", failsWith = "the resend's items")
     void deletesInManyIndexesKeepTheirAnswersOnceCleanupHasTakenTheirClaim() {
         scene.ask("PUT /shop-0", "");
         String bulk = IntStream.range(0, 6)
@@ -159,6 +158,22 @@ class KeyedResendTest {
         assertThat(keyed("POST /_bulk", bulk).path("items"))
                 .as("the resend's items")
                 .isEqualTo(first);
+    }
+
+    @Test
+    void theyDoSoWhileTheLogHasItsPartsAndOnceAllTheirIndexesExist() {
+        scene.ask("PUT /shop-7", "");
+        String bulk = IntStream.range(0, 24)
+                .mapToObj(n -> "{\"delete\":{\"_index\":\"shop-%d\",\"_id\":\"%d\"}}\n".formatted(n % 12, n))
+                .collect(Collectors.joining());
+        JsonNode first = keyed("POST /_bulk", bulk).required("items");
+
+        IntStream.range(0, 12).forEach(n -> scene.ask("PUT /shop-" + n + "/_doc/" + n, "{}"));
+        assertThat(keyed("POST /_bulk", bulk).path("items")).isEqualTo(first);
+
+        changeIndexesAndTrim("shop-7", "shop-1");
+        assertThat(keyed("POST /_bulk", bulk).path("items")).isEqualTo(first);
+        assertThat(scene.ask("GET /shop-3/_doc/3", "").required("found").asBoolean()).isTrue();
     }
 
     private void changeIndexesAndTrim(String going, String coming) {
