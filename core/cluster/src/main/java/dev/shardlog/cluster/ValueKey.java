@@ -107,6 +107,8 @@ public enum ValueKey {
     ALIASES_VERSION("aliases-version"),
     FORMER_ALIASES("former/", Trait.BOOKKEEPING),
     DELETIONS("deletions/", Trait.BOOKKEEPING),
+    @Since(6)
+    DROP_BOUNDS("drop-bounds", Trait.BOOKKEEPING),
     ASKED_DELETIONS("asked-deletions/", Trait.BOOKKEEPING),
     TERM_CHANGES("term-changes/", Trait.BOOKKEEPING),
 

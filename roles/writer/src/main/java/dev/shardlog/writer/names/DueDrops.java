@@ -1,5 +1,10 @@
 package dev.shardlog.writer.names;
 
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.documents.mapping.DropBounds;
+import dev.shardlog.cluster.ValueKey;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -52,9 +57,10 @@ final class DueDrops {
                 .removeIf(deletion -> state.versionOf(Names.CLEARING + deletion.name) != deletion.clearing.version());
         archivals.values().removeIf(CompletableFuture::isDone);
         deletions.values().forEach(deletion -> deletion.stagedBelow.keySet().removeIf(log -> !log.isWritable()));
+        DropBounds bounds = state.values(Names.CLEARING).size() > deletions.size() ? DropBounds.ofLastRecovery(state) : null;
         state.values(Names.CLEARING)
                 .forEach((key, clearing) -> deletions.computeIfAbsent(
-                        key.substring(Names.CLEARING.length()), name -> new Deletion(state, name, clearing)));
+                        key.substring(Names.CLEARING.length()), name -> new Deletion(state, name, clearing, bounds)));
     }
 
     boolean isEmpty() {
@@ -104,10 +110,18 @@ final class DueDrops {
 
         private final int generation;
 
+        /** Whether a recovery has asked for it, in case a gap has taken the first. */
+        private final boolean isRepeat;
+
+        /** By shard, a position beyond the first, if the recovery knew one. */
+        private final long @Nullable [] below;
+
         /** By shard. They are made when first needed. */
         private List<Write> drops = List.of();
 
-        Deletion(ClusterState state, String name, Stored clearing) {
+        Deletion(ClusterState state, String name, Stored clearing, @Nullable DropBounds bounds) {
+            this.isRepeat = state.versionOf(ValueKey.RECOVERIES.text()) == clearing.version();
+            this.below = bounds != null && isRepeat && bounds.repeated().contains(name) ? bounds.below() : null;
             this.name = name;
             this.clearing = clearing;
             this.shards = state.shards().size();
@@ -116,13 +130,27 @@ final class DueDrops {
 
         /** A shard may have forgotten the deletion's producer, and then gets the drop under a new one. A second drop ends nothing. */
         boolean stage(ShardLog log) {
-            if (!stagedBelow.containsKey(log)
-                    && isRecoverable(clearing.version())
-                    && (offer(log, Drops.producerOf(name, clearing))
-                            || offer(log, ProducerId.issue(loop, metadata.nowMicros())))) {
+            if (!stagedBelow.containsKey(log) && isRecoverable(clearing.version()) && hasDrop(log)) {
                 stagedBelow.put(log, log.next());
             }
             return stagedBelow.containsKey(log);
+        }
+
+        private boolean hasDrop(ShardLog log) {
+            ProducerId producer = Drops.producerOf(name, clearing);
+            boolean isOfNoUse = false;
+            if (isRepeat) {
+                Shard shard = metadata.state().shard(log.shard());
+                LastEntries.Last first = log.lastEntry(producer);
+                if (!shard.isOpen() || shard.chain().isRebuilding() || first == null) {
+                    return false; // The chain does not show all its gaps yet.
+                }
+                if (below != null && shard.chain().gaps().stream().allMatch(gap -> gap.from() >= below[log.shard()])) {
+                    return true;
+                }
+                isOfNoUse = first.sequence() > 0 && shard.chain().gapAt(first.position()) != null;
+            }
+            return (!isOfNoUse && offer(log, producer)) || offer(log, ProducerId.issue(loop, metadata.nowMicros()));
         }
 
         private boolean offer(ShardLog log, ProducerId producer) {

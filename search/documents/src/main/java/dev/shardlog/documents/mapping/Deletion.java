@@ -1,5 +1,8 @@
 package dev.shardlog.documents.mapping;
 
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.runtime.Since;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.runtime.Wire;
@@ -14,8 +17,9 @@ import java.util.TreeMap;
  *
  * @param generations the one that ended, by name
  * @param positions by shard. Every write of those generations lies below it, and their drops do not
+ * @param dropper numbers those drops
  */
-public record Deletion(Map<String, Integer> generations, long[] positions) {
+public record Deletion(Map<String, Integer> generations, long[] positions, @Since(value = DropBounds.LEVEL, hint = true) @Nullable ProducerId dropper) {
     private static final String PREFIX = ValueKey.DELETIONS.text();
 
     /** By their keys in the metadata, oldest first. */

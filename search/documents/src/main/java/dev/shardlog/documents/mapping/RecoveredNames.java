@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import java.util.TreeSet;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -49,16 +50,18 @@ public final class RecoveredNames {
     /**
      * Clients may know later aliases, so their version jumps. The log may have first writes whose index was not archived.
      * A name's last drop is logged again only if it may lie in a gap, since a consumer that began after the first takes the second
-     * for news.
+     * for news. Its writer decides for each shard, by the first drop's producer or by the {@link DropBounds}, where the state has those.
      */
     public static Command.Put command(TimelineJump jump, ProducerId dropper, LostDrops drops, Damage damage) {
         ClusterState found = jump.found();
         Map<String, byte[]> writes = new TreeMap<>();
         writes.put(AliasHistory.VERSION, Wire.encode(AliasHistory.storedVersion(found) + jump.step()));
         writes.put(Creations.COMPLETE, Wire.encode(false));
-        Set<String> recorded = Deletion.all(found).values().stream()
-                .flatMap(deletion -> deletion.generations().keySet().stream())
-                .collect(Collectors.toSet());
+        Map<String, Deletion> recorded = new TreeMap<>();
+        Deletion.all(found)
+                .values()
+                .forEach(deletion -> deletion.generations().keySet().forEach(name -> recorded.put(name, deletion)));
+        Set<String> bounded = new TreeSet<>();
         for (String name : Names.all(found)) {
             int generation = Names.of(found, name).generation();
             Stored unfinished = found.values().get(Names.CLEARING + name);
@@ -73,14 +76,25 @@ public final class RecoveredNames {
                         case NONE -> false;
                         // While the deleted index's mapping is kept, a restore may begin before its drop.
                         case LOG ->
-                            recorded.contains(name)
+                            recorded.containsKey(name)
                                     || found.values().containsKey(Names.RETIRED + Names.scope(name, generation - 1));
                         case LOG_AND_SNAPSHOTS -> true;
                     };
             if (!jump.gaps().isEmpty() && generation > 0 && mayLackDrop) {
-                writes.put(Names.CLEARING + name, Wire.encode(dropper));
+                Deletion last = recorded.get(name);
+                boolean hasSnapshots = damage != Damage.LOG_AND_SNAPSHOTS;
+                ProducerId first = unfinished != null
+                        ? Wire.decode(unfinished.bytes(), ProducerId.class)
+                        : last == null ? null : last.dropper();
+                // A writer of an earlier level would take a first drop that lies in a gap for present.
+                boolean reuses = hasSnapshots && found.format() >= DropBounds.LEVEL;
+                writes.put(Names.CLEARING + name, Wire.encode(reuses && first != null ? first : dropper));
+                if (hasSnapshots && unfinished == null && last == null) {
+                    bounded.add(name);
+                }
             }
         }
+        writes.putAll(DropBounds.repeating(found, bounded));
         if (drops == LostDrops.ANYWHERE) {
             writes.put(IN_DOUBT, new byte[0]);
         } else if (drops == LostDrops.ON_UNKNOWN_NODES && !found.values().containsKey(WITHOUT_DROPS)) {

@@ -1,5 +1,6 @@
 package dev.shardlog.query.names;
 
+import dev.shardlog.documents.mapping.DropBounds;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -53,7 +54,7 @@ final class DeletionSweeper {
         if (logged == null) {
             return findLogged(state);
         }
-        return logged.isInSnapshots(state) ? remove(logged.keys(), state).thenRun(() -> logged = null) : Done.now();
+        return logged.isInSnapshots(state) ? remove(logged, state).thenRun(() -> logged = null) : Done.now();
     }
 
     private CompletableFuture<?> findLogged(ClusterState state) {
@@ -68,8 +69,8 @@ final class DeletionSweeper {
     }
 
     /** Another node may have been first. */
-    private CompletableFuture<?> remove(List<String> keys, ClusterState state) {
-        List<String> left = keys.stream().filter(state.values()::containsKey).toList();
-        return left.isEmpty() ? Done.now() : access.metadata.commit(new Command.Put(Map.of(), Map.of(), left));
+    private CompletableFuture<?> remove(Logged done, ClusterState state) {
+        List<String> left = done.keys().stream().filter(state.values()::containsKey).toList();
+        return left.isEmpty() ? Done.now() : access.metadata.commit(DropBounds.removing(state, left, shard -> Access.tailIn(done.tails(), shard)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.simulator.recovery;
 
+import dev.shardlog.documents.mapping.Names;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -350,6 +351,10 @@ public final class ClusterRecoveryTest {
         scene.runMillis(10_000);
         shop.await("PUT /products/_doc/new?refresh=true", "{}");
 
+        long from = scene.cluster.state().shard(0).chain().gaps().getLast().to();
+        assertThat(shop.await("GET /_log/shards/0/records?from=" + from, "").findValuesAsString("op"))
+                .as("the log after the gaps")
+                .contains("drop");
         assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
                 .containsExactlyInAnyOrderElementsOf(deletedFirst ? List.of("kept", "new") : List.of("new"));
         ApiClients.requireAgreement(shop, 0);
@@ -368,10 +373,22 @@ public final class ClusterRecoveryTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-2270", failsWith = "the log after the gap")
     void aRecentDropThatHasOutlivedTheBrokersIsNotRepeated() {
         Scene scene = written(OBJECTS, 1);
         Http shop = remakeAnIndex(scene);
+
+        recoverFromTheBucketAlone(scene);
+
+        assertNoDropAfterTheGap(scene, shop);
+    }
+
+    @Test
+    void norIsOneWhoseDeletionIsOffTheRecord() {
+        Scene scene = written(OBJECTS, 1);
+        Http shop = remakeAnIndex(scene);
+        scene.world.runUntil(Duration.ofMinutes(30), "the sweep", () -> Deletion.all(scene.cluster.state()).isEmpty());
+        scene.runMillis(3000);
+        assertThat(scene.cluster.state().values(Names.RETIRED)).isNotEmpty();
 
         recoverFromTheBucketAlone(scene);
 
