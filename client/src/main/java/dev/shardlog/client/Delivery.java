@@ -69,6 +69,7 @@ final class Delivery {
     private final BitSet inDoubt = new BitSet();
     private Aliases aliases;
     private long sentAt;
+    private boolean hasStartedAgain;
 
     Delivery(Loop loop, Router router, Numbered request) {
         this.loop = loop;
@@ -111,6 +112,7 @@ final class Delivery {
         if (request.deadlineNs() - loop.nowNs() <= 0) {
             throw Failure.retryable(failure.getMessage());
         }
+        hasStartedAgain = true;
         long tried = aliases.version();
         aliases = router.aliases();
         if (request.sender() != Numbered.Sender.THIS_NODE && mayHaveBeenRefusedSince(tried)) {
@@ -142,7 +144,7 @@ final class Delivery {
         }
         BitSet own = new BitSet();
         present.parts().forEach(part -> own.set(part.shard));
-        return router.sequences.run(request, own, uses -> deliver(producer, present, uses));
+        return router.sequences.run(request, own, hasStartedAgain, uses -> deliver(producer, present, uses));
     }
 
     /** Only a client can use a sequence twice. A key's claim covers its whole request already. */

@@ -1,5 +1,6 @@
 package dev.shardlog.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -33,8 +34,8 @@ import java.util.function.Supplier;
  * over, if some writer's notices are complete and none has the sequence going there. A silent shard is <em>away</em>, and later
  * requests hardly wait for it, until it answers again.
  *
- * <p>A shard that has answered takes nothing under the sequence until a notice sends it there. Of two rivals that are sent at once, each
- * may lift the other's bar, but then one of them has heard of the other, and asks that one's shards again.
+ * <p>A notice bars the sequence from all other shards, so rivals bar each other. A request that hears of one is checked again with a
+ * higher ballot, and only then has its own bars lifted, unless a writer has heard a still higher one. So at most one gets through.
  */
 final class SequenceCheck {
     private static final Duration WAIT_FOR_AWAY = Duration.ofMillis(20);
@@ -65,24 +66,31 @@ final class SequenceCheck {
      * It fails retryably, and delivers nothing, while a shard that may have the sequence is away.
      *
      * @param own the shards that the request writes to
+     * @param wasBarred whether a shard has barred an earlier attempt
      * @param delivery is given, by other shard, the producer's entries under the request's sequence or a later one
      */
     CompletableFuture<Done> run(
-            Numbered request, BitSet own, Function<Map<Integer, Last>, CompletableFuture<Done>> delivery) {
-        Round round = new Round(request, own);
-        return round.askAll()
-                .thenCompose(asked -> round.awaitSuspects())
-                .thenCompose(answered -> round.askRivalsAgain())
-                .thenCompose(answered -> delivery.apply(new TreeMap<>(round.uses)))
-                .thenApply(done -> {
+            Numbered request, BitSet own, boolean wasBarred, Function<Map<Integer, Last>, CompletableFuture<Done>> delivery) {
+        return new Round(request, own, 0, wasBarred)
+                .check()
+                .thenCompose(first -> first.toBeat == 0 || !first.uses.isEmpty() ? completedFuture(first) : outbid(first))
+                .thenCompose(round -> delivery.apply(new TreeMap<>(round.uses)).thenApply(done -> {
                     round.completeNotices();
                     return done;
-                });
+                }));
+    }
+
+    /** The pause keeps two from outbidding each other for ever. A ballot's low half is random, so that no two are equal. */
+    private CompletableFuture<Round> outbid(Round first) {
+        long ballot = ((first.toBeat >>> Integer.SIZE) + 1) << Integer.SIZE | loop.random().nextLong(1L << Integer.SIZE);
+        return loop.sleep(Duration.ofNanos(loop.random().nextLong(LONGEST_PAUSE.toNanos())))
+                .thenCompose(paused -> new Round(first.request, first.own, ballot, true).check())
+                .thenCompose(round -> round.admit().thenApply(done -> round));
     }
 
     /** Lifts the bars on the rest of a request of which a part is logged. If a message is lost, the next resend does. */
     void admitRest(Numbered request, BitSet shards) {
-        Notice notice = new Notice(request.sequence(), shards.toLongArray(), false);
+        Notice notice = new Notice(request.sequence(), shards.toLongArray(), false, Notice.BEYOND_ALL, true);
         routes.get()
                 .writers()
                 .forEach(writer -> loop.detach(writers.apply(
@@ -96,31 +104,38 @@ final class SequenceCheck {
         private final Numbered request;
         private final BitSet own;
 
-        /** What the next question says that the sequence is sent to. */
-        private long[] sentTo;
+        private final long ballot;
+        private final boolean expectsRival;
+
+        /** The highest ballot of a rival, or 0 if no writer knows of one. */
+        private long toBeat;
+
+        private boolean hasPassed;
 
         private final BitSet silent = new BitSet();
 
         /** The shards that some writer has heard may have the sequence. */
         private final BitSet suspects = new BitSet();
 
-        /** The shards that some writer has heard are sent this very sequence. */
-        private final BitSet rivals = new BitSet();
-
         private final Set<Address> told = new LinkedHashSet<>();
         private final Set<Address> incomplete = new LinkedHashSet<>();
         private boolean isVouchedFor;
 
-        Round(Numbered request, BitSet own) {
+        Round(Numbered request, BitSet own, long ballot, boolean expectsRival) {
             this.request = request;
             this.own = own;
-            this.sentTo = own.toLongArray();
+            this.ballot = ballot;
+            this.expectsRival = expectsRival;
             silent.set(0, routes.get().shards());
             silent.andNot(own);
         }
 
+        CompletableFuture<Round> check() {
+            return askAll().thenCompose(asked -> awaitSuspects()).thenApply(answered -> this);
+        }
+
         /** It never fails. */
-        CompletableFuture<Done> askAll() {
+        private CompletableFuture<Done> askAll() {
             missedNs.values().removeIf(sinceNs -> loop.hasElapsed(sinceNs, AWAY_FOR));
             BitSet awaited = (BitSet) silent.clone();
             missedNs.keySet().forEach(awaited::clear);
@@ -149,7 +164,7 @@ final class SequenceCheck {
                     .filter(writer -> !told.contains(writer))
                     .toList()
                     .forEach(writer -> loop.detach(ask(writer, List.of())));
-            return own.cardinality() == routes.get().shards() ? Done.now() : answered;
+            return own.cardinality() == routes.get().shards() && !expectsRival ? Done.now() : answered;
         }
 
         private List<Address> owners() {
@@ -173,22 +188,13 @@ final class SequenceCheck {
                     .handle((answers, silence) -> Done.DONE);
         }
 
-        /** It lifts its own bars first and none after that, so two cannot both pass. The pause keeps them from barring each other for ever. */
-        CompletableFuture<?> askRivalsAgain() {
-            rivals.andNot(own);
-            if (rivals.isEmpty() || !uses.isEmpty()) {
-                return Done.now();
-            }
-            BitSet asked = (BitSet) rivals.clone();
-            return loop.sleep(Duration.ofNanos(loop.random().nextLong(LONGEST_PAUSE.toNanos())))
-                    .thenCompose(paused -> tell(owners(), request.deadlineNs()))
-                    .thenCompose(lifted -> {
-                        sentTo = new long[0];
-                        return poll(asked).run(request.deadlineNs());
-                    });
+        /** If that is refused or lost, a shard bars the request, which then starts again. */
+        CompletableFuture<Done> admit() {
+            hasPassed = uses.isEmpty();
+            return hasPassed ? tell(owners(), request.deadlineNs()) : Done.now();
         }
 
-        CompletableFuture<Done> awaitSuspects() {
+        private CompletableFuture<Done> awaitSuspects() {
             long deadlineNs = request.deadlineNs();
             return loop.retry(
                     WriterPoll.PAUSE,
@@ -242,11 +248,12 @@ final class SequenceCheck {
                     shards,
                     UsedNames.NONE,
                     null,
-                    new Notice(request.sequence(), complete ? own.toLongArray() : sentTo, complete));
+                    new Notice(request.sequence(), own.toLongArray(), complete, ballot, hasPassed));
         }
 
         private void hear(Address writer, Notice heard) {
             isVouchedFor |= heard.complete();
+            toBeat = Math.max(toBeat, heard.ballot());
             if (!heard.complete()) {
                 incomplete.add(writer);
             }
@@ -254,7 +261,6 @@ final class SequenceCheck {
                 suspects.or(silent);
             } else if (heard.sequence() == request.sequence()) {
                 suspects.or(BitSet.valueOf(heard.shards()));
-                rivals.or(BitSet.valueOf(heard.shards()));
             }
         }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.protocol;
 
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -31,8 +32,20 @@ public record LastEntries(
      *
      * @param shards as {@link java.util.BitSet#toLongArray} gives them
      * @param complete whether no other shard has this sequence, and none a later one
+     * @param ballot orders the checks of rival requests; 0 in a first check. In an answer, the highest that the writer has heard, or 0
+     *     if the sequence has no rival there
+     * @param admits whether the check has passed, so that the shards may take the request unless a higher ballot has been heard
      */
-    public record Notice(long sequence, long[] shards, boolean complete) {}
+    public record Notice(long sequence, long[] shards, boolean complete, @Since(value = BALLOTS_LEVEL, hint = true) long ballot, @Since(value = BALLOTS_LEVEL, hint = true) boolean admits) {
+        public static final int BALLOTS_LEVEL = 6;
+
+        /** For the rest of a request of which a part is logged, which no rival's check can pass any more. */
+        public static final long BEYOND_ALL = Long.MAX_VALUE;
+
+        public Notice(long sequence, long[] shards, boolean complete) {
+            this(sequence, shards, complete, 0, false);
+        }
+    }
 
     /**
      * @param epoch the named producer's

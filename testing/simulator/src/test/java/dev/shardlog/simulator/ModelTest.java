@@ -211,6 +211,19 @@ class ModelTest {
         assertThat(search(MODEL.resolveSibling("order.pml"), definition, "-O0")).contains("assertion violated");
     }
 
+    @Test
+    void ofTwoRivalsUnderOneSequenceOnlyOneIsLogged() throws Exception {
+        assertThat(search(MODEL.resolveSibling("rivals.pml"), "ALL_GUARDS", "-O0"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_SECOND_STEP", "WITHOUT_BALLOTS", "REACH_CONTEST"})
+    void rivalsNeedEachGuard(String definition) throws Exception {
+        assertThat(search(MODEL.resolveSibling("rivals.pml"), definition, "-O0")).contains("assertion violated");
+    }
+
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {
         return search(MODEL, definitions, optimisation);
     }

@@ -226,10 +226,8 @@ public final class AliasFence {
             }
         }
         LastEntries.Notice notice = asked.notice();
-        List<Integer> barred = metadata.state().format() < SequenceNotices.BARS_LEVEL
-                ? List.of()
-                : found.stream().map(LastEntries.Last::shard).toList();
+        boolean setsBars = metadata.state().format() >= LastEntries.Notice.BALLOTS_LEVEL;
         return new LastEntries.Found(
-                aliases.version(), found, notice == null ? null : notices.take(asked.producer(), notice, barred));
+                aliases.version(), found, notice == null ? null : notices.take(asked.producer(), notice, setsBars));
     }
 }

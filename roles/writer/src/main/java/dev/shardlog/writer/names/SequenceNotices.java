@@ -1,5 +1,7 @@
 package dev.shardlog.writer.names;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries.Notice;
 import dev.shardlog.protocol.ProducerId;
@@ -13,16 +15,40 @@ import java.util.function.LongSupplier;
  * The highest {@link Notice} of each recent producer. They are only in memory, so what this writer knows is complete only for a
  * producer that was issued since it started, or once a gateway has said so. It lives on the loop.
  *
- * <p>A shard that is asked about a sequence which goes elsewhere is <em>barred</em> for it, until a notice sends it there. So its answer
- * stays true while a rival request is on its way.
+ * <p>A notice also <em>bars</em> its sequence from all other shards, so that their answers stay true while a rival is on its way.
  */
 final class SequenceNotices {
     static final int MOST_PRODUCERS = 4096;
 
-    /** Gateways lift a bar from this level on. */
-    static final int BARS_LEVEL = 6;
+    /** How many of a producer's sequences keep their bars, since an entry may be late by several requests. */
+    private static final int MOST_CONTESTED = 8;
 
-    private record Known(Notice notice, BitSet barred) {}
+    /** The shards that may take one sequence. See testing/model/rivals.pml. */
+    private static final class Bars {
+        private BitSet open;
+        private long promised;
+        private boolean isContested;
+
+        Bars(BitSet first) {
+            this.open = first;
+        }
+
+        void take(Notice notice) {
+            BitSet shards = BitSet.valueOf(notice.shards());
+            isContested |= !shards.equals(open);
+            if (!notice.admits()) {
+                promised = Math.max(promised, notice.ballot());
+                open.and(shards);
+            } else if (notice.ballot() == Notice.BEYOND_ALL) {
+                open.or(shards);
+            } else if (notice.ballot() >= promised) {
+                promised = notice.ballot();
+                open = shards;
+            }
+        }
+    }
+
+    private record Known(Notice notice, NavigableMap<Long, Bars> bars) {}
 
     private final LinkedHashMap<ProducerId, Known> notices = new LinkedHashMap<>();
     private final Loop loop;
@@ -38,26 +64,37 @@ final class SequenceNotices {
         this.startNs = loop.nowNs();
     }
 
-    /** Returns what was known before. */
-    Notice take(ProducerId producer, Notice notice, List<Integer> asked) {
+    /**
+     * Returns what was known before, with the ballot to beat if the sequence has a rival.
+     *
+     * @param setsBars whether all gateways lift them
+     */
+    Notice take(ProducerId producer, Notice notice, boolean setsBars) {
         Known known = notices.get(producer);
         Notice before = known != null ? known.notice : new Notice(0, new long[0], isNew(producer));
-        BitSet barred = known == null || notice.sequence() > before.sequence() ? new BitSet() : known.barred;
-        if (notice.sequence() >= before.sequence()) {
-            asked.forEach(barred::set);
-            barred.andNot(BitSet.valueOf(notice.shards()));
+        NavigableMap<Long, Bars> bars = known != null ? known.bars : new TreeMap<>();
+        long toBeat = 0;
+        if (setsBars) {
+            Bars own = bars.computeIfAbsent(notice.sequence(), first -> new Bars(BitSet.valueOf(notice.shards())));
+            own.take(notice);
+            toBeat = own.isContested ? Math.max(1, own.promised) : 0;
+            bars.headMap(notice.sequence()).values().removeIf(earlier -> !earlier.isContested);
+            if (bars.size() > MOST_CONTESTED) {
+                bars.pollFirstEntry();
+            }
         }
-        notices.putLast(producer, new Known(merge(before, notice), barred));
+        notices.putLast(producer, new Known(merge(before, notice), bars));
         if (notices.size() > MOST_PRODUCERS) {
             long issuedMicros = notices.pollFirstEntry().getKey().issuedMicros();
             forgottenMicros = Math.max(forgottenMicros, Math.min(issuedMicros, nowMicros.getAsLong()));
         }
-        return before;
+        return new Notice(before.sequence(), before.shards(), before.complete(), toBeat, false);
     }
 
     boolean bars(Entry entry) {
         Known known = notices.isEmpty() ? null : notices.get(entry.producer());
-        return known != null && known.notice.sequence() == entry.sequence() && known.barred.get(entry.shard());
+        Bars bars = known == null ? null : known.bars.get(entry.sequence());
+        return bars != null && !bars.open.get(entry.shard());
     }
 
     private boolean isNew(ProducerId producer) {

@@ -21,7 +21,7 @@ class SequenceNoticesTest {
     }
 
     private Notice tell(ProducerId producer, long sequence, int shard) {
-        return notices.take(producer, new Notice(sequence, new long[] {1L << shard}, false), List.of());
+        return notices.take(producer, new Notice(sequence, new long[] {1L << shard}, false), true);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.shardlog.simulator.resends;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -177,8 +179,9 @@ class ReusedSequenceTest {
         assertThat(append(3, loseTheFirstShard())).hasSize(1);
     }
 
-    @Test
-    void ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200})
+    void ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged(int mostMillisLate) {
         Router other = scene.gateway("other");
         append(first);
         scene.world.await(
@@ -188,7 +191,7 @@ class ReusedSequenceTest {
                 .wires()
                 .setExtraDelay(message -> Duration.ofMillis(
                         message.request() instanceof LastEntries || message.request() instanceof Append
-                                ? random.nextInt(20)
+                                ? random.nextInt(mostMillisLate)
                                 : 0));
 
         for (long next = 3; next < 103; next++) {
@@ -207,17 +210,20 @@ class ReusedSequenceTest {
         }
     }
 
-    @Test
-    void anEntryThatARivalHasBarredDoesNotLandOnceAResendLiftsTheBar() {
-        assertThatALateEntryStaysOutAfter(other -> other.appendNumbered(producer, 2, List.of(first), PATIENCE));
+    /** With 200 ms the entry meets the bar, and with 600 ms it first comes after the next request. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 600})
+    void anEntryThatARivalHasBarredDoesNotLandOnceAResendLiftsTheBar(int lateMillis) {
+        assertThatALateEntryStaysOutAfter(lateMillis, other -> other.appendNumbered(producer, 2, List.of(first), PATIENCE));
     }
 
-    @Test
-    void anEntryThatARivalHasBarredDoesNotLandOnceItsProducerGoesOn() {
-        assertThatALateEntryStaysOutAfter(other -> other.appendNumbered(producer, 3, List.of(writeTo(3)), PATIENCE));
+    @ParameterizedTest
+    @ValueSource(ints = {200, 600})
+    void anEntryThatARivalHasBarredDoesNotLandOnceItsProducerGoesOn(int lateMillis) {
+        assertThatALateEntryStaysOutAfter(lateMillis, other -> other.appendNumbered(producer, 3, List.of(writeTo(3)), PATIENCE));
     }
 
-    private void assertThatALateEntryStaysOutAfter(Function<Router, CompletableFuture<List<Ack>>> next) {
+    private void assertThatALateEntryStaysOutAfter(int lateMillis, Function<Router, CompletableFuture<List<Ack>>> next) {
         Router other = scene.gateway("other");
         List<Write> opening = List.of(writeTo(2));
         for (Router router : List.of(gateway, other)) {
@@ -226,7 +232,7 @@ class ReusedSequenceTest {
         scene.world
                 .wires()
                 .setExtraDelay(message -> Duration.ofMillis(
-                        message.request() instanceof Append && message.from().equals("gateway") ? 200 : 0));
+                        message.request() instanceof Append && message.from().equals("gateway") ? lateMillis : 0));
 
         CompletableFuture<List<Ack>> late = gateway.appendNumbered(producer, 2, List.of(first), PATIENCE);
         scene.world.runFor(Duration.ofMillis(20));
