@@ -1,7 +1,7 @@
 package dev.shardlog.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.protocol.LastEntries;
@@ -70,10 +70,14 @@ final class SequenceCheck {
      * @param delivery is given, by other shard, the producer's entries under the request's sequence or a later one
      */
     CompletableFuture<Done> run(
-            Numbered request, BitSet own, boolean wasBarred, Function<Map<Integer, Last>, CompletableFuture<Done>> delivery) {
+            Numbered request,
+            BitSet own,
+            boolean wasBarred,
+            Function<Map<Integer, Last>, CompletableFuture<Done>> delivery) {
         return new Round(request, own, 0, wasBarred)
                 .check()
-                .thenCompose(first -> first.toBeat == 0 || !first.uses.isEmpty() ? completedFuture(first) : outbid(first))
+                .thenCompose(
+                        first -> first.toBeat == 0 || !first.uses.isEmpty() ? completedFuture(first) : outbid(first))
                 .thenCompose(round -> delivery.apply(new TreeMap<>(round.uses)).thenApply(done -> {
                     round.completeNotices();
                     return done;
@@ -82,7 +86,8 @@ final class SequenceCheck {
 
     /** The pause keeps two from outbidding each other for ever. A ballot's low half is random, so that no two are equal. */
     private CompletableFuture<Round> outbid(Round first) {
-        long ballot = ((first.toBeat >>> Integer.SIZE) + 1) << Integer.SIZE | loop.random().nextLong(1L << Integer.SIZE);
+        long ballot = ((first.toBeat >>> Integer.SIZE) + 1) << Integer.SIZE
+                | loop.random().nextLong(1L << Integer.SIZE);
         return loop.sleep(Duration.ofNanos(loop.random().nextLong(LONGEST_PAUSE.toNanos())))
                 .thenCompose(paused -> new Round(first.request, first.own, ballot, true).check())
                 .thenCompose(round -> round.admit().thenApply(done -> round));

@@ -283,7 +283,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 request.headers(),
                 whole,
                 () -> inputEnded || !channel.isActive(),
-                number, silence);
+                number,
+                silence);
         if (seat.isCrowded() && handler.mayWaitLong(call)) {
             answer(channel, request, handler.refusal(429, CROWDED));
             return;

@@ -44,8 +44,15 @@ public final class HttpServer implements AutoCloseable {
      * @param silence null if there is no connection
      */
     public record Call(
-            String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection, @Nullable Silence silence) {
-        public Call(String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection) {
+            String method,
+            String uri,
+            HttpHeaders headers,
+            byte[] body,
+            BooleanSupplier hungUp,
+            long connection,
+            @Nullable Silence silence) {
+        public Call(
+                String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp, long connection) {
             this(method, uri, headers, body, hungUp, connection, null);
         }
 

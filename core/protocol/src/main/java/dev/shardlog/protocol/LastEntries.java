@@ -1,8 +1,8 @@
 package dev.shardlog.protocol;
 
-import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,12 @@ public record LastEntries(
      *     if the sequence has no rival there
      * @param admits whether the check has passed, so that the shards may take the request unless a higher ballot has been heard
      */
-    public record Notice(long sequence, long[] shards, boolean complete, @Since(value = BALLOTS_LEVEL, hint = true) long ballot, @Since(value = BALLOTS_LEVEL, hint = true) boolean admits) {
+    public record Notice(
+            long sequence,
+            long[] shards,
+            boolean complete,
+            @Since(value = BALLOTS_LEVEL, hint = true) long ballot,
+            @Since(value = BALLOTS_LEVEL, hint = true) boolean admits) {
         public static final int BALLOTS_LEVEL = 6;
 
         /** For the rest of a request of which a part is logged, which no rival's check can pass any more. */

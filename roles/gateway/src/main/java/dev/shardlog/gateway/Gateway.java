@@ -1,6 +1,5 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.gateway.http.ConnectionDate;
 import static dev.shardlog.gateway.http.Permission.ANY_TOKEN;
 import static dev.shardlog.gateway.http.Permission.MONITOR;
 import static dev.shardlog.gateway.http.Permission.OPERATE;
@@ -36,6 +35,7 @@ import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
 import dev.shardlog.gateway.http.BulkLimits;
+import dev.shardlog.gateway.http.ConnectionDate;
 import dev.shardlog.gateway.http.Gzip;
 import dev.shardlog.gateway.http.Permission;
 import dev.shardlog.gateway.http.ReadAdmission;

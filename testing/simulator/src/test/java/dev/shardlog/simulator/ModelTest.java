@@ -221,7 +221,8 @@ class ModelTest {
     @ParameterizedTest
     @ValueSource(strings = {"WITHOUT_SECOND_STEP", "WITHOUT_BALLOTS", "REACH_CONTEST"})
     void rivalsNeedEachGuard(String definition) throws Exception {
-        assertThat(search(MODEL.resolveSibling("rivals.pml"), definition, "-O0")).contains("assertion violated");
+        assertThat(search(MODEL.resolveSibling("rivals.pml"), definition, "-O0"))
+                .contains("assertion violated");
     }
 
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {

@@ -353,8 +353,8 @@ final class ActionWriter {
                 .thenCompose(absent -> request.offload()
                         .until(deadlineOf(request))
                         .run(request.bytes(), () -> IdempotencyKey.digestOf(request.items()))
-                        .thenCompose(
-                                digest -> claims.claim(key, shard, digest, names, absent, state.format(), () -> deadlineOf(request))))
+                        .thenCompose(digest -> claims.claim(
+                                key, shard, digest, names, absent, state.format(), () -> deadlineOf(request))))
                 .thenCompose(claim -> {
                     refuse(deletes, claim.absent());
                     return writeClaimed(state, request, key.hash(), claim.ack().timestamp(), keepingTermsApart(state));

@@ -1,7 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import java.util.stream.IntStream;
-import dev.shardlog.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,15 +13,16 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -98,11 +97,12 @@ final class KeyClaims {
         return Futures.all(parts.stream()
                         .map(places -> {
                             BitSet own = new BitSet();
-                            IntStream.range(0, places.size()).forEach(nth -> own.set(nth, absentNow.get(places.get(nth))));
+                            IntStream.range(0, places.size())
+                                    .forEach(nth -> own.set(nth, absentNow.get(places.get(nth))));
                             return whole.part(places, ack.timestamp())
                                     .settle(new Terms(own, false), own)
-                                    .thenAccept(first ->
-                                            first.terms().absent().stream().forEach(nth -> absent.set(places.get(nth))));
+                                    .thenAccept(first -> first.terms().absent().stream()
+                                            .forEach(nth -> absent.set(places.get(nth))));
                         })
                         .toList())
                 .thenApply(all -> new Claim(ack, absent));
@@ -117,7 +117,13 @@ final class KeyClaims {
         private final List<String> deleted;
         private final LongSupplier deadlineNs;
 
-        Binding(IdempotencyKey key, ProducerId producer, int shard, String digest, List<String> deleted, LongSupplier deadlineNs) {
+        Binding(
+                IdempotencyKey key,
+                ProducerId producer,
+                int shard,
+                String digest,
+                List<String> deleted,
+                LongSupplier deadlineNs) {
             this.key = key;
             this.producer = producer;
             this.shard = shard;
@@ -128,7 +134,8 @@ final class KeyClaims {
 
         Binding part(List<Integer> places, long claimMicros) {
             ProducerId id = ProducerId.claiming(key.hashOfPart(claimMicros, places.getFirst()));
-            return new Binding(key, id, shard, digest, places.stream().map(deleted::get).toList(), deadlineNs);
+            return new Binding(
+                    key, id, shard, digest, places.stream().map(deleted::get).toList(), deadlineNs);
         }
 
         CompletableFuture<Settled> settle(Terms own, BitSet absentNow) {
@@ -138,9 +145,10 @@ final class KeyClaims {
                             ? failedFuture(conflict())
                             : read(producer, shard, deadlineNs)
                                     .thenApply(first -> join(shard, first, digest))
-                                    .exceptionallyCompose(error -> Failure.of(error).label().equals(OUTCOME_UNKNOWN)
-                                            ? guessAll(new AbsenceGuesses(deleted, absentNow), error)
-                                            : failedFuture(error)));
+                                    .exceptionallyCompose(
+                                            error -> Failure.of(error).label().equals(OUTCOME_UNKNOWN)
+                                                    ? guessAll(new AbsenceGuesses(deleted, absentNow), error)
+                                                    : failedFuture(error)));
         }
 
         private CompletableFuture<Settled> offer(Terms terms) {
@@ -210,9 +218,8 @@ final class KeyClaims {
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.GONE
-                            ? unknown(
-                                    "cleanup has taken the first use of this " + IdempotencyKey.HEADER
-                                            + ", which was for other actions, or was before an upgrade")
+                            ? unknown("cleanup has taken the first use of this " + IdempotencyKey.HEADER
+                                    + ", which was for other actions, or was before an upgrade")
                             : failure;
                 });
     }
@@ -238,7 +245,8 @@ final class KeyClaims {
         JsonNode doc = StrictJson.readTree(first.write().doc());
         return new Settled(
                 new Ack(shard, first.position(), first.timestamp()),
-                new Terms(BitSet.valueOf(HexFormat.of().parseHex(doc.path(ABSENT).asString(""))), doc.has(IN_PARTS)));
+                new Terms(
+                        BitSet.valueOf(HexFormat.of().parseHex(doc.path(ABSENT).asString(""))), doc.has(IN_PARTS)));
     }
 
     static Failure conflict() {

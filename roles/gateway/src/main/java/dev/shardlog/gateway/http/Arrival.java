@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Metadata;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of when a request was sent, and of whether its caller still waits.
@@ -37,7 +37,14 @@ public record Arrival(
 
     private static final Duration TURN = Duration.ofMillis(1);
 
-    public Arrival(long estimateNs, long earliestNs, long version, boolean followsStall, LongSupplier nextVersion, BooleanSupplier hungUp, BooleanSupplier maySend) {
+    public Arrival(
+            long estimateNs,
+            long earliestNs,
+            long version,
+            boolean followsStall,
+            LongSupplier nextVersion,
+            BooleanSupplier hungUp,
+            BooleanSupplier maySend) {
         this(estimateNs, earliestNs, version, followsStall, nextVersion, hungUp, maySend, null);
     }
 

@@ -90,7 +90,9 @@ public final class Order {
         this.repeats = connection == null ? copies : Subjects.named("repeats", connection.target() + copies);
         this.subjects = subjects.firm().isEmpty()
                 ? subjects
-                : connection == null || version != null ? subjects.and(copies) : subjects.and(copies).and(repeats);
+                : connection == null || version != null
+                        ? subjects.and(copies)
+                        : subjects.and(copies).and(repeats);
         this.call = call.with(this);
         this.stated = version != null;
         this.sentAt =
@@ -101,7 +103,11 @@ public final class Order {
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
         ConnectionDate connection = call.arrival().connection();
-        if (stated || subjects.firm().isEmpty() || connection == null || connection.version() >= sentAt || !connection.mayBeLate(effect)) {
+        if (stated
+                || subjects.firm().isEmpty()
+                || connection == null
+                || connection.version() >= sentAt
+                || !connection.mayBeLate(effect)) {
             return commitAsOfArrival(command, patience);
         }
         // Only the leader knows when an equal order was last answered.
@@ -135,7 +141,9 @@ public final class Order {
                     return startSpreading(state);
                 })
                 .exceptionallyCompose(error -> {
-                    boolean goesAgain = isOvertaken(error) && mayBeDatedAnew() && metadata.state().version() > triedAsOf;
+                    boolean goesAgain = isOvertaken(error)
+                            && mayBeDatedAnew()
+                            && metadata.state().version() > triedAsOf;
                     return goesAgain ? commitAsOfArrival(command, patience) : unlessDone(command, error);
                 });
     }

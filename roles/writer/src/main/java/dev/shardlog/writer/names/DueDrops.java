@@ -1,19 +1,18 @@
 package dev.shardlog.writer.names;
 
-import org.jspecify.annotations.Nullable;
-import dev.shardlog.protocol.LastEntries;
-import dev.shardlog.documents.mapping.DropBounds;
-import dev.shardlog.cluster.ValueKey;
-import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.cluster.client.ArchiveWaits;
+import dev.shardlog.documents.mapping.DropBounds;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the drops of the names that are being deleted. A write that was logged ahead of its shard's drop would be deleted with the old
@@ -57,7 +57,8 @@ final class DueDrops {
                 .removeIf(deletion -> state.versionOf(Names.CLEARING + deletion.name) != deletion.clearing.version());
         archivals.values().removeIf(CompletableFuture::isDone);
         deletions.values().forEach(deletion -> deletion.stagedBelow.keySet().removeIf(log -> !log.isWritable()));
-        DropBounds bounds = state.values(Names.CLEARING).size() > deletions.size() ? DropBounds.ofLastRecovery(state) : null;
+        DropBounds bounds =
+                state.values(Names.CLEARING).size() > deletions.size() ? DropBounds.ofLastRecovery(state) : null;
         state.values(Names.CLEARING)
                 .forEach((key, clearing) -> deletions.computeIfAbsent(
                         key.substring(Names.CLEARING.length()), name -> new Deletion(state, name, clearing, bounds)));

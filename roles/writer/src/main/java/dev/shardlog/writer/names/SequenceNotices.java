@@ -1,14 +1,13 @@
 package dev.shardlog.writer.names;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries.Notice;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**

@@ -7,7 +7,6 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SequenceNoticesTest {

@@ -1,15 +1,15 @@
 package dev.shardlog.documents.mapping;
 
-import org.jspecify.annotations.Nullable;
-import dev.shardlog.runtime.Since;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ValueKey;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.Wire;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where in the log one change has ended generations of {@link Names}. A gap may take its drops, and the writes after that gap
@@ -19,7 +19,12 @@ import java.util.TreeMap;
  * @param positions by shard. Every write of those generations lies below it, and their drops do not
  * @param dropper numbers those drops
  */
-public record Deletion(Map<String, Integer> generations, long[] positions, @Since(value = DropBounds.LEVEL, hint = true) @Nullable ProducerId dropper) {
+public record Deletion(
+        Map<String, Integer> generations,
+        long[] positions,
+
+        @Since(value = DropBounds.LEVEL, hint = true) @Nullable
+        ProducerId dropper) {
     private static final String PREFIX = ValueKey.DELETIONS.text();
 
     /** By their keys in the metadata, oldest first. */

@@ -31,7 +31,8 @@ public record DropBounds(long[] below, Set<String> repeated) {
             return new Command.Put(Map.of(), Map.of(), deletions);
         }
         DropBounds last = of(state);
-        long[] below = byShard(state, shard -> Math.max(tails.applyAsLong(shard), last == null ? 0 : last.below[shard]));
+        long[] below =
+                byShard(state, shard -> Math.max(tails.applyAsLong(shard), last == null ? 0 : last.below[shard]));
         return new Command.Put(Map.of(KEY, state.versionOf(KEY)), encode(state, below, Set.of()), deletions);
     }
 

@@ -319,7 +319,11 @@ public final class NameChange {
             }
         }
         if (heldAt != null && !ended.isEmpty()) {
-            writes.put(Deletion.keyAfter(state), Wire.encode(new Deletion(ended, heldAt, state.format() < DropBounds.LEVEL ? null : dropper), state.format()));
+            writes.put(
+                    Deletion.keyAfter(state),
+                    Wire.encode(
+                            new Deletion(ended, heldAt, state.format() < DropBounds.LEVEL ? null : dropper),
+                            state.format()));
         }
         List<String> aliased = gettingOwnTerms();
         if (heldAt != null && !aliased.isEmpty()) {

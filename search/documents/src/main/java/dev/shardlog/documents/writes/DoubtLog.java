@@ -1,16 +1,16 @@
 package dev.shardlog.documents.writes;
 
-import java.util.stream.Stream;
-import dev.shardlog.runtime.Since;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +108,8 @@ public final class DoubtLog {
     /** By position. It leaves out deleted indexes, and documents that may have been deleted and now are. */
     public List<Rejection> list(Predicate<String> indexes) throws IOException {
         List<Rejection> found = new ArrayList<>();
-        for (Doubt doubt : Stream.concat(unsettled().stream(), guesses().unsettled().stream()).toList()) {
+        for (Doubt doubt : Stream.concat(unsettled().stream(), guesses().unsettled().stream())
+                .toList()) {
             String index = Names.nameOf(doubt.scope);
             if (indexes.test(index)
                     && doubt.scope.equals(notes.scopeOf(index))

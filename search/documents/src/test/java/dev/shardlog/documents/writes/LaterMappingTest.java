@@ -157,7 +157,8 @@ class LaterMappingTest {
         create("{'properties':{'price':{'type':'long'}}}");
         change(NESTED);
         assertThat(takes(RULES_OF_0_5, upsert("{'price':1}"))).isTrue();
-        assertThat(takes(RULES_OF_0_5, upsert("{'price':1,'variants.sku':null}"))).isTrue();
+        assertThat(takes(RULES_OF_0_5, upsert("{'price':1,'variants.sku':null}")))
+                .isTrue();
 
         assertThat(shard.notes.doubts().list(index -> true)).singleElement().satisfies(doubt -> {
             assertThat(doubt.position()).isOne();

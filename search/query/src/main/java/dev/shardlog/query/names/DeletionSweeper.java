@@ -1,11 +1,10 @@
 package dev.shardlog.query.names;
 
-import dev.shardlog.documents.mapping.DropBounds;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Deletion;
+import dev.shardlog.documents.mapping.DropBounds;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
 import java.time.Duration;
@@ -70,7 +69,10 @@ final class DeletionSweeper {
 
     /** Another node may have been first. */
     private CompletableFuture<?> remove(Logged done, ClusterState state) {
-        List<String> left = done.keys().stream().filter(state.values()::containsKey).toList();
-        return left.isEmpty() ? Done.now() : access.metadata.commit(DropBounds.removing(state, left, shard -> Access.tailIn(done.tails(), shard)));
+        List<String> left =
+                done.keys().stream().filter(state.values()::containsKey).toList();
+        return left.isEmpty()
+                ? Done.now()
+                : access.metadata.commit(DropBounds.removing(state, left, shard -> Access.tailIn(done.tails(), shard)));
     }
 }

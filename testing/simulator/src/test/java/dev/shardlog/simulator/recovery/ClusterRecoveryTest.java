@@ -1,6 +1,5 @@
 package dev.shardlog.simulator.recovery;
 
-import dev.shardlog.documents.mapping.Names;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Deletion;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.recovery.Declarations;
@@ -21,7 +21,6 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.StoppedCluster;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -386,7 +385,10 @@ public final class ClusterRecoveryTest {
     void norIsOneWhoseDeletionIsOffTheRecord() {
         Scene scene = written(OBJECTS, 1);
         Http shop = remakeAnIndex(scene);
-        scene.world.runUntil(Duration.ofMinutes(30), "the sweep", () -> Deletion.all(scene.cluster.state()).isEmpty());
+        scene.world.runUntil(
+                Duration.ofMinutes(30),
+                "the sweep",
+                () -> Deletion.all(scene.cluster.state()).isEmpty());
         scene.runMillis(3000);
         assertThat(scene.cluster.state().values(Names.RETIRED)).isNotEmpty();
 

@@ -6,7 +6,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.jobs.JobScene;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -173,7 +172,8 @@ class KeyedResendTest {
 
         changeIndexesAndTrim("shop-7", "shop-1");
         assertThat(keyed("POST /_bulk", bulk).path("items")).isEqualTo(first);
-        assertThat(scene.ask("GET /shop-3/_doc/3", "").required("found").asBoolean()).isTrue();
+        assertThat(scene.ask("GET /shop-3/_doc/3", "").required("found").asBoolean())
+                .isTrue();
     }
 
     private void changeIndexesAndTrim(String going, String coming) {

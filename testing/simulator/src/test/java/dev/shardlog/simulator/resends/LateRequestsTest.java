@@ -81,10 +81,12 @@ final class LateRequestsTest {
     }
 
     private HttpServer.Silence silenceFromNow(String node, boolean isOpening) {
-        return new HttpServer.Silence(cluster.node(node).nowNs(), cluster.gateway(node).mark(), isOpening);
+        return new HttpServer.Silence(
+                cluster.node(node).nowNs(), cluster.gateway(node).mark(), isOpening);
     }
 
-    private CompletableFuture<Answer> send(String node, String request, HttpHeaders headers, boolean hungUp, HttpServer.Silence silence) {
+    private CompletableFuture<Answer> send(
+            String node, String request, HttpHeaders headers, boolean hungUp, HttpServer.Silence silence) {
         String[] words = (request.replace('\'', '"') + " ").split(" ", 3);
         HttpServer.Call call = new HttpServer.Call(
                 words[0],
@@ -92,7 +94,8 @@ final class LateRequestsTest {
                 headers.set("Authorization", "Bearer " + SimRoles.TOKEN),
                 words[2].strip().getBytes(UTF_8),
                 () -> hungUp,
-                0, silence);
+                0,
+                silence);
         CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
         SimNode server = cluster.node(node);
         server.execute(() -> server.when(cluster.gateway(node).answer(call), reply::complete, server::fail));
@@ -288,7 +291,12 @@ final class LateRequestsTest {
             List<JsonNode> before = history();
 
             cluster.node(SLOW).resume();
-            Answer late = world.await(send(SLOW, story.request(), headers, delay == Delay.ABANDONED, delay == Delay.HELD ? opened : silenceFromNow(SLOW, true)));
+            Answer late = world.await(send(
+                    SLOW,
+                    story.request(),
+                    headers,
+                    delay == Delay.ABANDONED,
+                    delay == Delay.HELD ? opened : silenceFromNow(SLOW, true)));
             assertThat(late.status()).as("%s: %s", route, late).isEqualTo(503);
             assertThat(late.json().at("/error/reason").asString()).as(route).contains("nothing was changed");
             assertThat(history()).as(route).isEqualTo(before);
@@ -610,7 +618,8 @@ final class LateRequestsTest {
 
         assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders())).isEqualTo(503);
         assertThat(ask("GET /blue").status()).isEqualTo(200);
-        assertThat(deleteBlueAfter(silenceFromNow(SLOW, false), new DefaultHttpHeaders())).isEqualTo(200);
+        assertThat(deleteBlueAfter(silenceFromNow(SLOW, false), new DefaultHttpHeaders()))
+                .isEqualTo(200);
     }
 
     @Test
@@ -638,7 +647,8 @@ final class LateRequestsTest {
         world.runFor(Duration.ofSeconds(3));
         doing("DELETE /blue", "PUT /blue").run();
 
-        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders().set("X-Forwarded-For", "192.0.2.1"))).isEqualTo(200);
+        assertThat(deleteBlueAfter(idle, new DefaultHttpHeaders().set("X-Forwarded-For", "192.0.2.1")))
+                .isEqualTo(200);
     }
 
     private int deleteBlueAfter(HttpServer.Silence silence, HttpHeaders headers) {

@@ -1,7 +1,5 @@
 package dev.shardlog.simulator.resends;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer sends other content under a sequence that it has used. */
 class ReusedSequenceTest {
@@ -214,16 +214,19 @@ class ReusedSequenceTest {
     @ParameterizedTest
     @ValueSource(ints = {200, 600})
     void anEntryThatARivalHasBarredDoesNotLandOnceAResendLiftsTheBar(int lateMillis) {
-        assertThatALateEntryStaysOutAfter(lateMillis, other -> other.appendNumbered(producer, 2, List.of(first), PATIENCE));
+        assertThatALateEntryStaysOutAfter(
+                lateMillis, other -> other.appendNumbered(producer, 2, List.of(first), PATIENCE));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {200, 600})
     void anEntryThatARivalHasBarredDoesNotLandOnceItsProducerGoesOn(int lateMillis) {
-        assertThatALateEntryStaysOutAfter(lateMillis, other -> other.appendNumbered(producer, 3, List.of(writeTo(3)), PATIENCE));
+        assertThatALateEntryStaysOutAfter(
+                lateMillis, other -> other.appendNumbered(producer, 3, List.of(writeTo(3)), PATIENCE));
     }
 
-    private void assertThatALateEntryStaysOutAfter(int lateMillis, Function<Router, CompletableFuture<List<Ack>>> next) {
+    private void assertThatALateEntryStaysOutAfter(
+            int lateMillis, Function<Router, CompletableFuture<List<Ack>>> next) {
         Router other = scene.gateway("other");
         List<Write> opening = List.of(writeTo(2));
         for (Router router : List.of(gateway, other)) {
