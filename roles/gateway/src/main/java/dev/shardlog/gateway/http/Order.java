@@ -104,15 +104,15 @@ public final class Order {
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
         ConnectionDate connection = call.arrival().connection();
         if (stated
-                || subjects.firm().isEmpty()
                 || connection == null
                 || connection.version() >= sentAt
                 || !connection.mayBeLate(effect)) {
             return commitAsOfArrival(command, patience);
         }
-        // Only the leader knows when an equal order was last answered.
+        // Only the leader knows when an equal order was last answered. One with no firm subject yields to little else.
+        List<String> rivals = subjects.firm().isEmpty() ? subjects.yieldsTo() : List.of(repeats);
         Command question = new Command.Ordered(
-                connection.version(), new Subjects(List.of(), List.of(repeats)), Command.Put.NOTHING);
+                connection.version(), new Subjects(List.of(), rivals), Command.Put.NOTHING);
         return metadata.commit(question, patience)
                 .handle((state, error) ->
                         error == null ? commitAsOfArrival(command, patience) : unlessDone(command, error))
