@@ -10,6 +10,6 @@
 
 **Cost.** A barred request takes the check's round trips again.
 
-**What is left,** under wrong-35. An entry that first arrives after its bar has been set and lifted again is logged. It has to be on its way for all of the rival's check. On busy cores the same load then logged both in 2 of 803 pairs.
+An entry that first arrived after its bar had been set and lifted again was still logged, until [ballots](wrong-35.md#two-requests-at-once) ended that.
 
 **Tests.** `ReusedSequenceTest.anEntryThatARivalHasBarredDoesNotLandOnceAResendLiftsTheBar` and `anEntryThatARivalHasBarredDoesNotLandOnceItsProducerGoesOn`.

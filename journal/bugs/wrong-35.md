@@ -52,24 +52,24 @@ If every writer has restarted or forgotten a producer while a shard stays away, 
 
 A tester saw both logged. Each had asked the other's shard before the other's entry arrived.
 
-**Fix,** from level 6. It was built for 0.7.0, and taken out then because the random seeds had not run with it. A shard that has answered is *barred* for that sequence, until a notice sends the sequence there. The bar cannot be final, since the request that set it may get 400, and its corrected form needs the sequence.
-So two rivals can lift each other's bars. But then one has heard of the other: it lifts its own bars once more, and then asks the rival's shards again. If both do, one's last question comes after the other's last lifting.
+**Fix,** from level 6. A notice *bars* its sequence from all other shards, at every writer. The bar cannot be final, since the request that set it may get 400, and its corrected form needs the sequence.
+A request that hears of a rival is checked again with a higher *ballot*. Only if that finds no use are its own bars lifted, and not by a writer that has heard a higher ballot. A contested sequence keeps its bars when the producer goes on, for the last eight. `testing/model/rivals.pml` needs both the second step and the ballots.
 
-**What failed.** Asking again at once was right, but both rivals barred each other at every resend, for a whole simulated minute. A random pause of up to 0.1 s ends that.
+**What failed.** At first every notice lifted its own bars, and a request that heard of a rival asked that one's shards again. An entry that was on its way while a resend lifted its bar, or while the next sequence cleared it, still landed: a tester, a model, saw both logged in 2 of 803 pairs, and in 5 of 176 beside paused writers.
+Asking again at once let both rivals bar each other for a whole simulated minute. A random pause of up to 0.1 s ends that.
 By reading, a resend that completes an earlier layout of an alias would have barred its own rest, so it lifts those bars.
+A grant to the first hash, by one writer for each producer, was not built: nothing tells that writer for sure that a request was refused.
 
 **Cost.** A writer looks up each entry's producer, if it has any notices. A request waits for a writer that has only its own shards too. One whose sequence has been announced for other shards, as after a 400 or a swap of its alias, takes that pause and two more round trips.
 
-**Test.** `ReusedSequenceTest.ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged`.
+**Tests.** `ReusedSequenceTest.ofTwoRequestsThatAreSentAtOnceOnlyOneIsLogged`, and the two that begin with `anEntryThatARivalHasBarred`.
 
 ## What is left
 
 **Open.** The first use was sent while one writer was cut off, and the second while only that writer answers, with no takeover of the first use's shards. No node takes part in both, so a fix has to refuse one of them, although each alone
 must be taken. `otherContentWaitsIfTheWritersThatAreLeftWereCutOffFromTheFirstUse` is expected to fail.
-A writer that misses a question, or takes a shard over between a rival's question and its entry, is the same case.
+A writer that misses a rival's notice, or restarts, and then takes a shard over before that shard's entry comes, is the same case.
 
-A majority of writers for every notice would end it. That is not built: with two writers, one that is dead would stop every `_append` in an outage of the metadata, and the majority would have to hold across changes of the writers.
+A majority of writers for every notice would end it. But with two writers, each half of that history is what one dead writer looks like, so one dead writer would stop every `_append` until its shards had moved, and for all of an outage of the metadata.
 
-**Two at once are only made rare.** A tester, a model, still saw both logged in 2 of 803 pairs with no fault, and in 5 of 176 beside paused writers and swaps, after [wrong-2330](wrong-2330.md) was mended. The causes are known only by reading, and have no test of their own.
-
-**Left to try.** Put the request's hash in its notice, and let one writer for each producer grant a sequence to the first hash that it hears, until that request is known to be refused. That would replace the bars.
+**Left to try.** A request that a writer has not heard could leave its notice with the metadata members, and one that passes over a shard could ask them. That costs a round trip during a fault, and leaves only an outage of the members as well.

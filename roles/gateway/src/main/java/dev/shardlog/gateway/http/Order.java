@@ -103,16 +103,15 @@ public final class Order {
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
         ConnectionDate connection = call.arrival().connection();
-        if (stated
-                || connection == null
-                || connection.version() >= sentAt
-                || !connection.mayBeLate(effect)) {
+        if (stated || connection == null || connection.version() >= sentAt || !connection.mayBeLate(effect)) {
             return commitAsOfArrival(command, patience);
         }
-        // Only the leader knows when an equal order was last answered. One with no firm subject yields to little else.
-        List<String> rivals = subjects.firm().isEmpty() ? subjects.yieldsTo() : List.of(repeats);
-        Command question = new Command.Ordered(
-                connection.version(), new Subjects(List.of(), rivals), Command.Put.NOTHING);
+        // Only the leader knows when an equal order was last answered. One with no firm subject only adds, so its copies do no harm.
+        List<String> rivals = subjects.firm().isEmpty()
+                ? subjects.yieldsTo().stream().filter(subject -> !subjects.overtakes().contains(subject)).toList()
+                : List.of(repeats);
+        Command question =
+                new Command.Ordered(connection.version(), new Subjects(List.of(), rivals), Command.Put.NOTHING);
         return metadata.commit(question, patience)
                 .handle((state, error) ->
                         error == null ? commitAsOfArrival(command, patience) : unlessDone(command, error))
