@@ -21,4 +21,4 @@ A position for each name and shard was not built: it would take some 50 MB at th
 **Left.** If the bucket or the mirror has lost objects, a shard's log may start after a drop that no snapshot has. Cleanup leaves the same chain, and without the second drop a replica would keep the deleted index, so it is repeated.
 It is repeated too if the shard has forgotten a recorded deletion's producer, after a day, or if a gap begins before the last sweep.
 
-**Tests.** `ClusterRecoveryTest.aRecentDropThatHasOutlivedTheBrokersIsNotRepeated` and `norIsOneWhoseDeletionIsOffTheRecord`.
+**Tests.** `ClusterRecoveryTest.aRecentDropThatHasOutlivedTheBrokersIsNotRepeated` and `norIsOneWhoseDeletionIsOffTheRecord`. `norIsAnyIfTheBucketHasLostOtherObjects` is expected to fail.

@@ -1,6 +1,7 @@
 package dev.shardlog.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,7 @@ class HttpServerTest implements HttpServer.Handler {
     private final CompletableFuture<Call> heldCall = new CompletableFuture<>();
     private final Semaphore heldCalls = new Semaphore(0);
     private volatile long stalledNs;
+    private long marks;
     private final CompletableFuture<Reply> heldReply = new CompletableFuture<>();
     private final HttpServer server =
             new HttpServer(loop, new Address("127.0.0.1", 0), new HttpServer.Limits(BODY_LIMIT, 1500), this);
@@ -46,6 +48,10 @@ class HttpServerTest implements HttpServer.Handler {
             case "/slow" -> loop.sleep(Duration.ofMillis(30)).thenApply(done -> echo);
             case "/large" -> completedFuture(Reply.of(200, "text/plain", new byte[LARGE_BYTES]));
             case "/caught-up" -> completedFuture(refusal(200, Boolean.toString(loop.caughtUpNs() - stalledNs > 0)));
+            case "/silence" -> {
+                HttpServer.Silence silence = requireNonNull(call.silence());
+                yield completedFuture(refusal(200, silence.isSinceOpening() + " " + silence.mark()));
+            }
             case "/broken" -> throw new IllegalStateException("a bug");
             case "/held" -> {
                 heldCall.complete(call);
@@ -59,6 +65,11 @@ class HttpServerTest implements HttpServer.Handler {
     @Override
     public Reply refusal(int status, String reason) {
         return Reply.of(status, "text/plain", ("<" + reason + ">").getBytes(UTF_8));
+    }
+
+    @Override
+    public long mark() {
+        return ++marks;
     }
 
     @Override
@@ -96,6 +107,12 @@ class HttpServerTest implements HttpServer.Handler {
                     .map(found -> found.group())
                     .toList();
         }
+    }
+
+    @Test
+    void aRequestHasTheMarkOfItsConnectionsOpeningOrLastAnswer() throws IOException {
+        assertThat(answers(send("GET /silence HTTP/1.1\r\n\r\n".repeat(2) + LAST)))
+                .containsExactly("200", "<true 1>", "200", "<false 2>", "200", "</last:0>");
     }
 
     @Test

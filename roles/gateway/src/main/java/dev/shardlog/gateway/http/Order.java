@@ -16,6 +16,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -106,16 +107,19 @@ public final class Order {
         if (stated || connection == null || connection.version() >= sentAt || !connection.mayBeLate(effect)) {
             return commitAsOfArrival(command, patience);
         }
-        // Only the leader knows when an equal order was last answered. One with no firm subject only adds, so its copies do no harm.
+        // Only the leader knows when an equal order was last answered. One with no firm subject only adds, so its
+        // copies do no harm.
         List<String> rivals = subjects.firm().isEmpty()
-                ? subjects.yieldsTo().stream().filter(subject -> !subjects.overtakes().contains(subject)).toList()
+                ? subjects.yieldsTo().stream()
+                        .filter(subject -> !subjects.overtakes().contains(subject))
+                        .toList()
                 : List.of(repeats);
         Command question =
                 new Command.Ordered(connection.version(), new Subjects(List.of(), rivals), Command.Put.NOTHING);
         return metadata.commit(question, patience)
-                .handle((state, error) ->
-                        error == null ? commitAsOfArrival(command, patience) : unlessDone(command, error))
-                .thenCompose(outcome -> outcome);
+                .handle((state, error) -> Optional.ofNullable(error))
+                .thenCompose(refusal -> refusal.map(error -> unlessDone(command, error))
+                        .orElseGet(() -> commitAsOfArrival(command, patience)));
     }
 
     /** What overtook it may be a copy of its own, whose answer was lost. */

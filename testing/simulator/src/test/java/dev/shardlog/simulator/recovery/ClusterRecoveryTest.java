@@ -21,6 +21,7 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.StoppedCluster;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -393,6 +394,21 @@ public final class ClusterRecoveryTest {
         assertThat(scene.cluster.state().values(Names.RETIRED)).isNotEmpty();
 
         recoverFromTheBucketAlone(scene);
+
+        assertNoDropAfterTheGap(scene, shop);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-2270", failsWith = "the log after the gap")
+    void norIsAnyIfTheBucketHasLostOtherObjects() {
+        Scene scene = written(OBJECTS, 1);
+        Http shop = remakeAnIndex(scene);
+
+        StoppedCluster stopped = stopAllBut(scene);
+        List.of("metadata-2", "metadata-3").forEach(stopped::wipe);
+        scene.cluster.bucket().objects().keySet().removeIf(key -> key.startsWith("metadata/"));
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
 
         assertNoDropAfterTheGap(scene, shop);
     }
