@@ -72,7 +72,7 @@ public final class FeedCredit {
     /** A feed that was refused is back within this time. Once all is searchable, a quarter of it is enough. */
     private static final double CALM_S = 2;
 
-    /** A copy that is being opened has to replay all that is written meanwhile. So a flood then gets this share of the others' speed. */
+    /** A copy that is being opened has to replay all that is written meanwhile. So a flood then gets this share of the last copy's speed, and half if several serve. */
     private static final double SHARE_WHILE_OPENING = 0.125;
 
     private final Openings openings = new Openings();
@@ -275,7 +275,9 @@ public final class FeedCredit {
 
     private double rateToOpen(long nowNs) {
         double throughput = followsIndexing ? Math.min(speed, mostIndexedPerS) : speed;
-        return openings.isAnyAwaited(nowNs) ? SHARE_WHILE_OPENING * throughput : Double.MAX_VALUE;
+        return openings.isAnyAwaited(nowNs)
+                ? (sound.size() > 1 ? 0.5 : SHARE_WHILE_OPENING) * throughput
+                : Double.MAX_VALUE;
     }
 
     /** One whose buffer is full applies only as fast as it indexes, so either stage may show that it is sound. */

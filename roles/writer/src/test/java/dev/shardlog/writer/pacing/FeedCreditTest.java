@@ -544,6 +544,14 @@ class FeedCreditTest {
     }
 
     @Test
+    void itIsOnlyHalvedIfTwoOthersServe() {
+        replicas.add(new Replica("third"));
+        feed(LIGHT, 20);
+        feed(3 * SPEED, 10);
+        assertThat(feedWhileSecondOpens(3 * SPEED, 25)).isBetween(SPEED * 2L / 5, SPEED * 3L / 5);
+    }
+
+    @Test
     void aSteadyLoadDoesNot() {
         feed(SPEED / 2, 30);
         feedWhileSecondOpens(SPEED / 2, 20);
