@@ -86,6 +86,7 @@ public final class Indexer {
 
     private boolean warm = true;
     private volatile boolean searched;
+    private volatile boolean behind;
 
     public Indexer(
             Loop loop,
@@ -278,6 +279,11 @@ public final class Indexer {
         return searched;
     }
 
+    /** Whether a copy is opening, or has a backlog in hand after a fault. Any thread may call. */
+    public boolean isBehind() {
+        return behind;
+    }
+
     private long applied(int shard) {
         return hosted.applied(shard);
     }
@@ -324,6 +330,7 @@ public final class Indexer {
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse(warm ? "" : WARMING);
+        behind = holdings.stream().anyMatch(Indexer::worksToCatchUp);
         List<String> problems = Stream.concat(
                         holdings.stream().flatMap(holding -> holding.problems().stream()),
                         Stream.concat(bases.problems().stream(), exports.problems().stream()))
@@ -335,6 +342,12 @@ public final class Indexer {
                 problems,
                 List.of(),
                 holdings.stream().map(holding -> holding.report(state, warm)).toList()));
+    }
+
+    private static boolean worksToCatchUp(HostedPartition copy) {
+        return copy.progress(copy.partition().shards().getFirst())
+                .map(progress -> progress.recovering() && (progress.busy() || progress.hasTextBacklog()))
+                .orElse(true);
     }
 
     private static List<String> scopesOf(Search search) {

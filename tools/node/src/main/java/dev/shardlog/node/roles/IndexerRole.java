@@ -113,6 +113,6 @@ final class IndexerRole {
         GatewayPart.start(node, warmUp, indexer.heap());
         warmUp.compileCode();
         host.loop().execute(() -> warm.complete(Done.DONE));
-        warmUp.finish(indexer::hasBeenSearched);
+        warmUp.finish(indexer::hasBeenSearched, indexer::isBehind);
     }
 }

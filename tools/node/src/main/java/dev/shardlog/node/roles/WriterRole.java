@@ -31,7 +31,7 @@ final class WriterRole {
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
         // The code of real writes would wait for the compiler behind that of the made-up searches.
-        warmUp.finish(writer::hasBeenWrittenTo);
+        warmUp.finish(writer::hasBeenWrittenTo, () -> false);
         SwitchDrill.start(Role.WRITER, host::isOnObjects);
     }
 }

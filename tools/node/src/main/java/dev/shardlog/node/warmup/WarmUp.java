@@ -47,12 +47,14 @@ public final class WarmUp implements AutoCloseable {
     public static final String GOES_ON = "shardlog.longWarmUp";
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+    private static final Duration REST = Duration.ofMillis(200);
 
     private final CompletableFuture<ToyCluster> cluster = new CompletableFuture<>();
     private final CompletableFuture<Done> broken = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop("warm-up", broken::completeExceptionally);
     private final List<Script> scripts = List.of(new Script(loop, false), new Script(loop, true));
     private final boolean withLucene;
+    private volatile BooleanSupplier rests = () -> false;
     private int rounds;
 
     public WarmUp(Role role) {
@@ -83,8 +85,13 @@ public final class WarmUp implements AutoCloseable {
         repeat(COMPILE_TIME, () -> false);
     }
 
-    /** Goes on in the background until the code is hot, or real requests have come to do that. Then it closes this. */
-    public void finish(BooleanSupplier hasRequests) {
+    /**
+     * Goes on in the background until the code is hot, or real requests have come to do that. Then it closes this.
+     *
+     * @param isBehind whether the node needs its cores to catch up, so that this rests
+     */
+    public void finish(BooleanSupplier hasRequests, BooleanSupplier isBehind) {
+        rests = isBehind;
         Thread.ofPlatform().name("warm-up-end").daemon().start(() -> {
             if (goesOn()) {
                 repeat(LONGEST_SEQUEL, hasRequests);
@@ -110,9 +117,12 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private CompletableFuture<Done> repeat(BooleanSupplier enough, CompletableFuture<Done> ended) {
-        if (enough.getAsBoolean() || ++rounds > MOST_ROUNDS) {
+        if (enough.getAsBoolean() || rounds >= MOST_ROUNDS) {
             ended.complete(Done.DONE);
+        } else if (rests.getAsBoolean()) {
+            loop.schedule(REST, () -> loop.detach(repeat(enough, ended)));
         } else {
+            rounds++;
             List<CompletableFuture<Done>> round = scripts.get(rounds % scripts.size()).round().stream()
                     .map(this::send)
                     .toList();
