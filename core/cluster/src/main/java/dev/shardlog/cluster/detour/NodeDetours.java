@@ -36,7 +36,10 @@ import java.util.function.Consumer;
  * any       -> SOUND       something is answered. If that is a ping by another way, calls take that way from now on
  * </pre>
  *
- * A detour ends once the direct link has answered several pings in a row. A peer that has no calls costs no timer.
+ * A peer that is merely slow is slow by every way, and each ping and repeated call slows it further. So a detour must be far quicker
+ * than the present way, and each needless search makes the next wait twice as long, for a while.
+ *
+ * <p>A detour ends once the direct link has answered several pings in a row. A peer that has no calls costs no timer.
  */
 public final class NodeDetours implements Network {
     /** Those that run a {@link NodeDetourServer}. */
@@ -46,6 +49,8 @@ public final class NodeDetours implements Network {
     private static final int MOST_CANDIDATES = 8;
 
     private static final int PINGS_TO_RETURN = 10;
+    private static final int MOST_WARINESS = 16;
+    private static final Duration WARINESS_HALVES = Duration.ofSeconds(10);
     private static final Ping PING = new Ping();
 
     private enum Stage {
@@ -119,6 +124,12 @@ public final class NodeDetours implements Network {
         private boolean hasLostCall;
         private boolean ticking;
         private int directPings;
+        private boolean triesDirectLink;
+
+        /** How many times as long as usual a silence must last. */
+        private int wariness = 1;
+
+        private long waryNs;
 
         Route(Address peer) {
             this.peer = peer;
@@ -141,7 +152,7 @@ public final class NodeDetours implements Network {
 
         private void tick() {
             // Under light use, a call has ended by the tick that it began.
-            if (!way.equals(peer)) {
+            if (!way.equals(peer) && !triesDirectLink) {
                 tryDirectLink();
             }
             ticking = !open.isEmpty() || hasLostCall;
@@ -149,7 +160,11 @@ public final class NodeDetours implements Network {
                 return;
             }
             loop.schedule(tick, this::tick);
-            if (loop.hasBeenAwake(sinceNs, tick.multipliedBy(stage == Stage.PINGING ? 1 : 2))) {
+            while (wariness > 1 && loop.hasBeenAwake(waryNs, WARINESS_HALVES)) {
+                wariness /= 2;
+                waryNs += WARINESS_HALVES.toNanos();
+            }
+            if (loop.hasBeenAwake(sinceNs, tick.multipliedBy(wariness * (stage == Stage.PINGING ? 1L : 2L)))) {
                 sinceNs = loop.awakeNs();
                 hasLostCall &= stage == Stage.SOUND;
                 stage = stage == Stage.SOUND ? Stage.PINGING : Stage.SEARCHING;
@@ -161,37 +176,56 @@ public final class NodeDetours implements Network {
         }
 
         private void ping(Address by) {
+            long sentNs = loop.awakeNs();
             loop.when(
                     send(by, PING, loop.timings().tailSilence(), part -> {}),
                     answer -> {
                         if (by.equals(way)) {
                             heard();
                         } else if (stage == Stage.SEARCHING) {
-                            take(by);
-                            List.copyOf(open).forEach(Call::changeWay);
+                            takeUnlessHeard(by, Duration.ofNanos(loop.awakeNs() - sentNs));
                         }
                     },
                     failure -> {});
         }
 
+        private void takeUnlessHeard(Address by, Duration took) {
+            loop.schedule(took.multipliedBy(2).plus(tick.multipliedBy(wariness - 1)), () -> {
+                if (stage == Stage.SEARCHING) {
+                    take(by);
+                    List.copyOf(open).forEach(Call::changeWay);
+                }
+            });
+        }
+
         private void tryDirectLink() {
+            triesDirectLink = true;
             loop.when(
                     send(peer, PING, loop.timings().linkSilence(), part -> {}),
                     answer -> {
+                        triesDirectLink = false;
                         if (++directPings >= PINGS_TO_RETURN && !way.equals(peer)) {
                             take(peer);
                         }
                     },
-                    failure -> directPings = 0);
+                    failure -> {
+                        triesDirectLink = false;
+                        directPings = 0;
+                    });
         }
 
         private void take(Address by) {
             way = by;
             directPings = 0;
+            stage = Stage.SOUND;
             heard();
         }
 
         private void heard() {
+            if (stage == Stage.SEARCHING) {
+                wariness = Math.min(2 * wariness, MOST_WARINESS);
+                waryNs = loop.awakeNs();
+            }
             stage = Stage.SOUND;
             sinceNs = loop.awakeNs();
             hasLostCall = false;
