@@ -164,6 +164,12 @@ public interface Loop extends Executor {
      */
     default <T> CompletableFuture<T> retry(
             Duration pause, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt) {
+        return retry(() -> pause, wanted, attempt);
+    }
+
+    /** The same, with pauses that may differ. */
+    default <T> CompletableFuture<T> retry(
+            Supplier<Duration> pause, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt) {
         CompletableFuture<T> result = new CompletableFuture<>();
         new Runnable() {
             @Override
@@ -174,7 +180,7 @@ public interface Loop extends Executor {
                     } else if (Failure.cause(error) instanceof Failure failure
                             && failure.isTransient()
                             && wanted.getAsBoolean()) {
-                        schedule(pause, this);
+                        schedule(pause.get(), this);
                     } else {
                         result.completeExceptionally(Failure.cause(error));
                     }

@@ -89,6 +89,13 @@ final class GroupSearch {
             }
 
             @Override
+            public List<IndexerMessages.Target> searched() {
+                return asker.lease() == null && asker.maxStalenessMillis() == Long.MAX_VALUE
+                        ? group.targets()
+                        : List.of();
+            }
+
+            @Override
             public Request<Done> cancellation() {
                 return new IndexerMessages.CancelSearch(ticketed.token(), ticketed.ticket());
             }

@@ -10,6 +10,7 @@ import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refreshes;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,6 +100,13 @@ final class Scatter {
         if (caller.pin() != null) {
             return new Rounds(access.loop, state, selector, caller.pin().groups(), search, caller, tables).run();
         }
+        // A replica that is cut off may still be recent enough for a caller that names a bound.
+        return (caller.parameters().maxStalenessMillis() == Long.MAX_VALUE ? access.outages.over() : Done.now())
+                .thenCompose(over -> searchNewest(state, search, caller, selector));
+    }
+
+    private CompletableFuture<Rounds> searchNewest(
+            ClusterState state, Search search, Caller caller, ReplicaSelector selector) {
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
         for (Group group :

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 /** What the clients of this package share: the metadata and the shards' tails, with one rule for retries. */
 public final class Access {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
     public final Loop loop;
     public final Network network;
@@ -37,6 +38,7 @@ public final class Access {
     public final NameResolver names;
 
     public final Tails tails;
+    public final Outages outages;
 
     public Access(Loop loop, Network network, Metadata metadata, String node, Tails tails) {
         this.loop = loop;
@@ -45,6 +47,7 @@ public final class Access {
         this.metadata = metadata;
         this.node = node;
         this.tails = tails;
+        this.outages = new Outages(this);
     }
 
     /** The latest state that this node has, if it shows a cluster with indexers. The node knows the cluster's time by then. */
@@ -136,7 +139,12 @@ public final class Access {
 
     public <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {
         long startNs = loop.nowNs();
-        return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, patience), attempt);
+        // Requests pile up in an outage, so each asks the more seldom the longer it has waited.
+        return loop.retry(
+                () -> Duration.ofNanos(
+                        Math.clamp((loop.nowNs() - startNs) / 8, RETRY_PAUSE.toNanos(), LONGEST_PAUSE.toNanos())),
+                () -> !loop.hasElapsed(startNs, patience),
+                attempt);
     }
 
     /** For a commit that lost a race, and should be made again from a newer state. */

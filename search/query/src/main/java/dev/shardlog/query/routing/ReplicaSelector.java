@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class ReplicaSelector {
     public static final String MOVED = "replicas_moved";
 
     /** How long the answer of a replica that may be up to date is awaited, before one that lags will do. */
-    private static final Duration FRESH_PATIENCE = Duration.ofSeconds(2);
+    static final Duration FRESH_PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration SHUN = Duration.ofMillis(500);
     private static final int FAILURES_TO_SHUN = 2;
@@ -73,6 +74,11 @@ public final class ReplicaSelector {
 
         /** See {@link Hedge.Attempt#whenOverdue}. */
         default void whenOverdue(Runnable hurry) {}
+
+        /** The partitions that it searches, if no replica answers it during their {@linkplain Outages outage}. */
+        default List<IndexerMessages.Target> searched() {
+            return List.of();
+        }
 
         /** What takes the request back from a replica that has not begun it, if it can wait in a queue. */
         default @Nullable Request<Done> cancellation() {
@@ -196,6 +202,7 @@ public final class ReplicaSelector {
     public <R> CompletableFuture<R> inOrder(Layout planned, List<String> order, Question<R> question) {
         Asking<R> asking = new Asking<>(planned, order, question);
         return hedge.within(PATIENCE, stoppedLast(order), asking).exceptionally(error -> {
+            asking.failed = true;
             Failure failure = Failure.of(error);
             if (asking.ending != null) {
                 throw asking.ending;
@@ -203,6 +210,7 @@ public final class ReplicaSelector {
             if (!failure.isTransient()) {
                 throw failure;
             }
+            asking.noteSilence();
             throw haveMoved(order, planned)
                     ? moved(order)
                     : Failure.retryable("none of " + order + " can answer: " + failure.getMessage());
@@ -230,6 +238,10 @@ public final class ReplicaSelector {
         private final long startNs = loop.nowNs();
         private final List<String> open = new ArrayList<>(2);
         private boolean answered;
+        boolean failed;
+
+        /** Why replicas have refused it even as the last resort. */
+        private @Nullable Map<String, String> lastRefusals;
 
         /** A transient failure that asking these replicas again would not mend. */
         @Nullable
@@ -243,6 +255,16 @@ public final class ReplicaSelector {
 
         @Override
         public CompletableFuture<R> ask(String name, boolean again) {
+            return !again || question.searched().isEmpty()
+                    ? askNow(name, again)
+                    : access.outages
+                            .over()
+                            .thenCompose(over -> answered || failed
+                                    ? failedFuture(new Failure(Failure.Kind.GONE, "the request has ended"))
+                                    : askNow(name, true));
+        }
+
+        private CompletableFuture<R> askNow(String name, boolean again) {
             if (again && haveMoved(order, planned)) {
                 return failedFuture(end(moved(order)));
             }
@@ -260,10 +282,26 @@ public final class ReplicaSelector {
                 if (answered && Load.isCancelled(failure)) {
                     throw end(failure);
                 }
+                if (lastResort && failure.isTransient() && !Load.isRefusal(failure) && !Load.isColdDrop(failure)) {
+                    noteLastRefusal(name, failure.getMessage());
+                }
                 throw Load.isRefusal(failure) && open.isEmpty() && (again || standingBacklog(order) > 1)
                         ? end(failure)
                         : failure;
             });
+        }
+
+        void noteSilence() {
+            open.forEach(name -> noteLastRefusal(name, "no answer in time"));
+        }
+
+        private void noteLastRefusal(String name, String why) {
+            Map<String, String> refusals = lastRefusals == null ? new TreeMap<>() : lastRefusals;
+            lastRefusals = refusals;
+            refusals.put(name, why);
+            if (!answered && order.stream().allMatch(each -> refusals.containsKey(each) || open.contains(each))) {
+                question.searched().forEach(target -> access.outages.suspect(target.partition(), refusals));
+            }
         }
 
         private void cancelLosers() {
