@@ -1,7 +1,22 @@
 # hang-2004: after a power loss everywhere, searches were away for 340 s
 
-**Open. Found by** a tester, a model, on 197 nodes. Writes were away for 61 s.
+**Its traced causes are fixed** in 0.8.0. **Found by** a tester, a model, on 197 nodes. In a second such run searches were away for 431 s, and returned only after the load had ended.
 
-**Cause,** not yet traced to its end. Indexers sync no file, so nearly all of them replay from a snapshot at once.
+**A wrong guess.** We blamed the replay. But in the profile of a copy that was five minutes behind, 1% of the samples were applying, and 88% were refusing, forwarding and resending searches. The outage fed on itself.
 
-**Test.** `DiskFolderTest.aCheckpointsFilesSurviveAPowerLoss` is expected to fail. It shows the missing sync, and not the times.
+| Cause | Fix |
+|---|---|
+| Each waiting search asked all copies of all 40 partitions again and again, for 10 s. 200 queries a second became 17,000 packets a second at each machine | Once all replicas of a partition have refused or stayed silent, a gateway holds its searches (`Outages`). It asks about one such partition every 0.1 to 1.5 s, whatever the number of searches and partitions |
+| Gets and refreshes repeated every 20 ms | `Access.persist` pauses for an eighth of the time that it has waited, up to 1 s |
+| As loops slowed, every caller sought detours to every peer, through eight nodes each 200 ms. One that won by chance had all open calls sent again. That was a third of the calls | `NodeDetours` takes a detour only if it is far quicker. Each needless search doubles the silence that the next one takes |
+| The long warm-up took a third of an indexer's first minute | It rests while a copy opens or works off a backlog |
+| No file was synced, so every copy replayed from a snapshot that was about 100 s old | [A synced checkpoint](../synced-checkpoints.md), at most about 30 s old |
+
+**Not taken.** Parking searches at the indexers, which would still decode each. Slowing a steady load of writes while all copies are behind: they apply it several times over once they have their cores.
+
+**Cost.** A search that comes during an outage may wait 10 s for its end, and then 10 s for its answer. It sets out up to 1.5 s after a long outage has ended, plus an eighth of its wait. A get that waits for a writer is up to an eighth later.
+A link that is cut soon after its peer was slow is left after up to 6 s, and not 0.3.
+
+**Left.** While all replicas of a partition lag, each refuses a search once before one takes it. Searches with `max_staleness`, scrolls and points in time are not held.
+
+**Tests.** `OutageTrafficTest` counts a gateway's messages at two sizes. `PowerLossTest` counts the records that 3 and 12 indexers read. `DiskFolderTest.aCheckpointsFilesSurviveAPowerLoss`.
