@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads one base back. Objects that have no sound {@link Twin} are checked by their files' checksums, and then get one. A put that
- * fails is only reported: cleanup waits for this check, and a full bucket waits for cleanup.
+ * keeps failing is only reported: cleanup waits for this check, and a full bucket waits for cleanup.
  */
 public final class BaseCheck {
     /** How closely it looks at objects that have a twin already. */
@@ -47,6 +47,8 @@ public final class BaseCheck {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(BaseCheck.class);
+    private static final Duration PUT_PAUSE = Duration.ofSeconds(1);
+    private static final Duration PUT_PATIENCE = Duration.ofSeconds(8);
 
     private final IndexerContext around;
     private final Loop loop;
@@ -164,7 +166,12 @@ public final class BaseCheck {
             unstored = Optional.of("less than an eighth of the store is free");
             return Done.now();
         }
-        return bucket.put(key, contents).thenCompose(done -> bucket.get(key)).handle((stored, error) -> {
+        // The next try would be the slow scrub's. Once one put has been given up, the others do not wait.
+        long startNs = loop.nowNs();
+        BooleanSupplier patient = () -> unstored.isEmpty() && !loop.hasElapsed(startNs, PUT_PATIENCE);
+        CompletableFuture<Optional<byte[]>> readBack = loop.retry(PUT_PAUSE, patient, () -> bucket.put(key, contents))
+                .thenCompose(done -> loop.retry(PUT_PAUSE, patient, () -> bucket.get(key)));
+        return readBack.handle((stored, error) -> {
             if (error != null) {
                 unstored = Optional.of(Failure.of(error).getMessage());
             } else if (!Arrays.equals(stored.orElse(null), contents)) {

@@ -122,6 +122,21 @@ class DamagedBasesTest {
     }
 
     @Test
+    void aTwinThatTheBucketRefusesOnceIsSoonStored() {
+        SimBucket.Rule refused = bucket.refuse(
+                call -> call.verb() == SimBucket.Verb.PUT && call.key().endsWith(Twin.keyOf("")));
+        scene.feedFor("shop", 3);
+        scene.world.runUntil(Duration.ofMinutes(15), "a twin to be refused", () -> refused.hits() > 0);
+        refused.lift();
+        for (int second = 0; second < 30; second++) {
+            scene.world.runFor(Duration.ofSeconds(1));
+            assertThat(scene.cluster.names(Role.INDEXER).stream()
+                            .flatMap(name -> scene.cluster.condition(name).problems().stream()))
+                    .noneMatch(problem -> problem.contains("without a second copy"));
+        }
+    }
+
+    @Test
     void aSnapshotThatWasOnlyUnreadableStillCountsForRestoresAndMoves() {
         Partition partition = withASnapshot();
         ClusterState state = scene.cluster.state();
