@@ -287,7 +287,8 @@ public final class FeedCredit {
 
     /** @param flood what calls for a limit, or empty */
     private void judge(String flood, long nowNs) {
-        boolean floods = !flood.isEmpty();
+        // An old backlog of one copy is no flood.
+        boolean floods = !flood.isEmpty() && (limited || taken > 0 || seconds(nowNs - writtenNs) < CALM_S);
         if (floods && !limited) {
             cause = flood;
             copies.values().forEach(copy -> copy.applying.beginLimit());
