@@ -69,7 +69,8 @@ public final class SimNetwork implements Network {
                             }),
                             failure -> {
                                 server.cpu().chargeMessage(0);
-                                reply.accept(() -> result.completeExceptionally(failure));
+                                // As over a socket, its label stays behind.
+                                reply.accept(() -> result.completeExceptionally(failure.as("")));
                             });
                 },
                 () -> reply.accept(

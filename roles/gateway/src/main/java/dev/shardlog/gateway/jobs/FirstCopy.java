@@ -222,7 +222,7 @@ final class FirstCopy {
                 throw Failure.invalid(failure.getMessage() + whyUnusable);
             }
             if (gone && base != null) {
-                failedBases.add(base, !failure.label().equals(ReplayMessages.UNREADABLE));
+                failedBases.add(base, !ReplayMessages.saysUnreadable(failure));
                 whyUnusable = "; " + failure.getMessage();
             }
             run.note = failure.getMessage();

@@ -42,7 +42,7 @@ public final class Replays {
         CompletableFuture<Page> answer = new CompletableFuture<>();
         Loop.Timer timer = loop.schedule(LONGEST_POLL, () -> answer.complete(Page.PENDING));
         CompletableFuture<Page> page = replay.page(request.page());
-        loop.when(page, answer::complete, answer::completeExceptionally);
+        loop.when(page, answer::complete, failure -> answer.completeExceptionally(ReplayMessages.asAnswer(failure)));
         loop.after(page, timer::cancel);
         return answer;
     }

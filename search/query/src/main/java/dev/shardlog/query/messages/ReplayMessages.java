@@ -1,6 +1,7 @@
 package dev.shardlog.query.messages;
 
 import dev.shardlog.cluster.Base;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -15,7 +16,20 @@ public final class ReplayMessages {
     /** A page takes no more documents once it has this much. */
     public static final int PAGE_BYTES = 256 << 10;
 
+    private static final String MAY_BE_SOUND = " (that base may yet be sound)";
+
     private ReplayMessages() {}
+
+    /** A label does not cross the network, so an indexer puts {@link #UNREADABLE} into the words of its answer. */
+    public static Failure asAnswer(Failure failure) {
+        return failure.label().equals(UNREADABLE)
+                ? new Failure(failure.kind(), failure.getMessage() + MAY_BE_SOUND)
+                : failure;
+    }
+
+    public static boolean saysUnreadable(Failure answer) {
+        return answer.getMessage().endsWith(MAY_BE_SOUND);
+    }
 
     /**
      * @param id new for each attempt, since two replays give their documents in different orders
