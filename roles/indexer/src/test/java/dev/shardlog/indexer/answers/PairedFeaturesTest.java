@@ -277,6 +277,19 @@ class PairedFeaturesTest {
         assertThat(found("{'range':{'at':{'gt':9223372036854775807}}}")).isEmpty();
     }
 
+    /** See wrong-2549. */
+    @Test
+    void aLenientTextWithoutWordsFindsAllAlsoInATextThatIsNotIndexed() {
+        shop("{'t':{'type':'text','index':false}}", "{'t':'oak'}", "{'t':'elm'}");
+        String options = "'query':'%s','lenient':true,'zero_terms_query':'all'";
+
+        for (String query :
+                List.of("{'match':{'t':{" + options + "}}}", "{'multi_match':{'fields':'t'," + options + "}}")) {
+            assertThat(found(query.formatted("!"))).containsExactlyInAnyOrder("0", "1");
+            assertThat(found(query.formatted("oak"))).isEmpty();
+        }
+    }
+
     @Test
     void skippingDuplicatesGivesEachDocumentAndEachTextOnce() {
         record Input(String id, String text, int weight) {}

@@ -115,6 +115,15 @@ record MatchOptions(
         if (analyzer != null) {
             var _ = fields.mapping().analyses().named(analyzer);
         }
+        // A text that a lenient query passes over is still analysed, as in OpenSearch.
+        Field passed = field == null && lenient && wordless instanceof MatchAll
+                ? fields.mapping().searchable(path)
+                : null;
+        if (passed != null
+                && passed.type() == FieldType.TEXT
+                && wordsIn(fields, passed).isEmpty()) {
+            return wordless;
+        }
         return valueIn(fields, path, text, () -> fields.textOf(path, "query", query));
     }
 
