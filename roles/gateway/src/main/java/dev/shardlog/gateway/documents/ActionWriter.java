@@ -115,8 +115,7 @@ final class ActionWriter {
         }
         return confirmNames(request).handle((latest, unconfirmed) -> {
             for (Item item : forFilled(unconfirmed == null ? latest : known, request)) {
-                item.failure = Failure.retryable("the write is not in the log: a job is filling ["
-                        + indexOf(known, item.index) + "], and would undo it; see GET /_log/jobs");
+                item.failure = FilledIndexes.refusal(indexOf(known, item.index));
             }
             return Done.DONE;
         });
