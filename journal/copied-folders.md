@@ -1,5 +1,7 @@
 # Telling a copied folder from the original
 
+The stamp is gone since 0.8.0, where every start [waits for the bucket](bugs/loss-25.md#a-silent-archive) as a copied one did.
+
 ## The problem
 
 A backup of a disk looks like that disk after a power loss ([loss-25](bugs/loss-25.md), [loss-20](bugs/loss-20.md)). Its bytes are equal, but a file system gives a copied file a new inode and birth time.

@@ -39,7 +39,7 @@ A service or an indexer compares the archive's end with the state, which needs n
 | Wait for the bucket however long it takes | Built first. It failed `BucketOutageTest`, since brokers are promised to take writes in an outage of the bucket, and one dead bundled store would have stopped a cluster after a power loss |
 | Go on if the bucket refuses the node | A backup can hold keys that have been replaced since |
 
-A node that has tried for 7 s lifts the doubt without an answer. The comparison is then made later, as before.
+In 0.7.0 a node that had tried for 7 s lifted the doubt without an answer. [It now waits](#a-silent-archive).
 
 **Cost.** A start without the bucket takes 7 s longer. One with no service and no indexer waits for them, or for their `declare-lost`. With a sound bucket it takes one listing, a few gets and two commits more; not measured.
 
@@ -67,14 +67,27 @@ Counting needs none: any majority that committed a command shares a member with 
 **On real processes** (the same tester, one run each). A moved cluster started by itself. A copied backup took no write while the bucket was away, and was stopped once it answered.
 With no bucket, writes went on 13 s after an upgrade from 0.6.0, and 11 s after two members and the writer were killed, the start of the processes included. The cut-off member and writer ran only in the simulator.
 
+## A silent archive
+
+**How it showed.** Every disk went back to a volume's snapshot, and the bucket was away for the first 7 s. Writes were taken at positions that had been given.
+
+**Cause.** We had argued that this equals a power loss in an outage of the bucket, where writes must go on. That was a choice, and those are two faults.
+
+**Fix.** The doubt has no time limit. The stamp that told some copies from their originals is deleted, since every disk is now treated as one. Nodes of 0.7.0 wait too, because every doubt carries the mark of a copy.
+
+**Cost.** If most members restart together, or a cluster is new, writers and indexers do not join while the bucket is away. A lone member's restart counts, though writers that run go on.
+The way out is to stop and `declare-lost` the services that health names. A power loss with a sound bucket, and a rolling restart of three members without one, cost what they did.
+
+**Met on the way.** On an idle store, members that restarted in turn could count as having restarted together, since no change lay between. The 7 s had hidden that. The leader now makes a version a second after a restart, unless others have (`membersThatRestartInTurnNeedNoBucket`).
+
+**Tests.** `ColdStartTest.aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers`, which was expected to fail, and `anOperatorCanGoOnWithoutTheBucket`. `BucketOutageTest` demanded writes after such a start, and now demands the wait.
+
 ## Left
 
-Each has a test in `ColdStartTest` that is expected to fail.
+Every disk and the bucket go back together, as with bundled stores, or nothing was archived after the backup. `ColdStartTest.aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` is expected to fail.
 
-| Case | Test | Why |
-|---|---|---|
-| Every disk and the bucket go back together, as with bundled stores, or nothing was archived after the backup | `aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` | No fix exists. Each byte that any node can read is what a power loss or a move at the time of the backup would have left, and after those the cluster must go on by itself |
-| The bucket is away for the start's first 7 s, and the leader's folder does not show as a copy, as with a volume's snapshot | `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` | No fix exists. Nothing differs from a power loss in an outage of the bucket, and there writes must go on |
+Waiting cannot help. Every node answers, and each byte that any can read is what a power loss at the time of the backup would have left. So nothing that arrives later tells the two apart, and whatever stops this start stops every start after a power loss, until an operator speaks.
+Whoever has restored the backup would give that word too.
 
 ## A backup from before any service had joined
 

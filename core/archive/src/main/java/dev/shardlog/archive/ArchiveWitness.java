@@ -11,23 +11,16 @@ import dev.shardlog.cluster.Testimony;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells the metadata leader what the archive holds. If that is a later history, the leader stops the cluster. */
 final class ArchiveWitness {
     private static final String NAME = "the archive in the bucket";
 
-    /** A cluster has to start in an outage of its bucket too. */
-    private static final Duration PATIENCE = Duration.ofSeconds(7);
-
     private final Metadata metadata;
     private final Archive archive;
     private boolean compared;
     private boolean settling;
-    private long seenDoubt;
-    private long seenAwakeNs;
-    private boolean givingUp;
 
     ArchiveWitness(Metadata metadata, Archive archive) {
         this.metadata = metadata;
@@ -50,21 +43,10 @@ final class ArchiveWitness {
                 .thenCombine(requireLatestTimeline(state), (included, latest) -> compared = true);
     }
 
-    /** Lifts the {@link ArchiveDoubt} if the metadata has all that the archive has, or the bucket is away. It needs no join. */
+    /** Lifts the {@link ArchiveDoubt} if the metadata has all that the archive has. It needs no join. */
     void settleDoubt(Loop loop) {
         long doubt = ArchiveDoubt.since(metadata.state());
-        if (doubt == 0 || Eras.dispute(metadata.state()) != null) {
-            return;
-        }
-        if (doubt != seenDoubt) {
-            seenDoubt = doubt;
-            seenAwakeNs = loop.awakeNs();
-        }
-        if (loop.hasBeenAwake(seenAwakeNs, PATIENCE) && !ArchiveDoubt.isOfCopy(metadata.state()) && !givingUp) {
-            givingUp = true;
-            loop.after(metadata.commit(new ArchiveCommand.Compared(doubt)), () -> givingUp = false);
-        }
-        if (!settling) {
+        if (doubt > 0 && Eras.dispute(metadata.state()) == null && !settling) {
             settling = true;
             loop.after(
                     compare().thenCompose(same -> metadata.commit(new ArchiveCommand.Compared(doubt))),

@@ -40,7 +40,11 @@ public sealed interface ArchiveCommand extends Command {
         }
     }
 
-    /** The metadata leader raises the {@link ArchiveDoubt}, and says whether it has started on a copied disk. */
+    /**
+     * The metadata leader raises the {@link ArchiveDoubt}.
+     *
+     * @param isOnCopy always true, since any disk may be a copy. Without it, a node of 0.7.0 gives up on a silent bucket
+     */
     @WireName("DoubtState")
     record Doubt(boolean isOnCopy) implements ArchiveCommand {
         @Override

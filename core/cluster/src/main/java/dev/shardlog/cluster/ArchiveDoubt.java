@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /**
  * Marks a state that may be older than the archive in the bucket. Members of which most have restarted cannot rule that out, since their
- * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared, or the
- * bucket has stayed away.
+ * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared, however
+ * long the bucket is away, or an operator gives that up.
  */
 public final class ArchiveDoubt {
     private static final String KEY = ValueKey.ARCHIVE_DOUBT.text();
@@ -30,10 +30,10 @@ public final class ArchiveDoubt {
                         "the cluster is new, or runs on its first files, so no writer or indexer joins until the metadata"
                                 + " has been compared with its archive in the bucket; start "
                                 + String.join(" or ", readers(state)))
-                : Optional.of("most metadata members have restarted" + (isOfCopy(state) ? " on copied folders" : "")
-                        + ", so no writer or indexer joins until the metadata"
-                        + " has been compared with its archive in the bucket, or after 'declare-lost' of "
-                        + String.join(", ", readers(state)));
+                : Optional.of(
+                        "most metadata members have restarted, or the cluster is new, so no writer or indexer joins until the metadata"
+                                + " has been compared with its archive in the bucket. If the bucket will not answer soon, and no disk is a backup, stop and 'declare-lost' "
+                                + String.join(", ", readers(state)));
     }
 
     /** Whether some node could compare. That the state knows of no archive proves nothing, since it may be from before the first object. */
@@ -41,16 +41,9 @@ public final class ArchiveDoubt {
         return !readers(state).isEmpty();
     }
 
-    /** Whether the state came from a copied disk. That is no power loss, so it waits for the bucket however long it is away. */
-    public static boolean isOfCopy(ClusterState state) {
-        Stored doubt = state.values().get(KEY);
-        return doubt != null && doubt.bytes().length > 0;
-    }
-
     static void raise(Draft draft, boolean isOnCopy) {
         if (canBeSettled(draft.before)) {
-            boolean isOfCopy = isOnCopy || isOfCopy(draft.before);
-            draft.values().put(KEY, new Stored(draft.version(), new byte[isOfCopy ? 1 : 0]));
+            draft.values().put(KEY, new Stored(draft.version(), new byte[isOnCopy ? 1 : 0]));
         }
     }
 

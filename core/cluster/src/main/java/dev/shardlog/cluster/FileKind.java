@@ -7,7 +7,6 @@ import dev.shardlog.runtime.Bytes;
  * swapped names is damaged to its new reader, and passes neither for another kind nor for a role's file, whose checksum is plain.
  */
 public enum FileKind {
-    FOLDER_STAMP(0x53544d50), // "STMP"
     WITNESSED(0x5749544e), // "WITN"
     SEEN_VERSION(0x53564552), // "SVER"
     SEEN_ENDS(0x53454e44), // "SEND"

@@ -30,6 +30,7 @@ import io.microraft.exception.IndeterminateStateException;
 import io.microraft.exception.NotLeaderException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.statemachine.StateMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,8 @@ import org.slf4j.LoggerFactory;
 /** A member's part in Raft: MicroRaft, assembled on this node's loop, network and store, and applying to a feed. */
 @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
 final class Consensus {
+    private static final Duration RESTART_PAUSE = Duration.ofSeconds(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
     private static final int MAX_UNCOMMITTED = 4096;
 
@@ -68,7 +71,7 @@ final class Consensus {
     private final RaftNodeImpl node;
     private final long versionAtGate;
     private final Restarts restarts;
-    private final boolean isOnCopy;
+    private boolean isPassingRestarts;
 
     /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
     private ReplicatedState ahead = ReplicatedState.EMPTY;
@@ -91,13 +94,11 @@ final class Consensus {
             Transfers transfers,
             MetadataTuning tuning,
             Set<Address> restarted,
-            boolean isOnCopy,
             Runnable differs) {
         Image.Seat seat = seats.seat();
         this.seating = seats.version();
         this.versionAtGate = store.image().latestVersion();
         this.restarts = new Restarts(seat.members().size(), restarted, versionAtGate);
-        this.isOnCopy = isOnCopy;
         this.self = seat.self();
         this.run = runs.own();
         this.store = store;
@@ -249,8 +250,7 @@ final class Consensus {
         if (restarts.putInDoubt(ahead.state().version())
                 && doubtedTerm != aheadTerm
                 && ArchiveDoubt.canBeSettled(ahead.state())) {
-            CompletableFuture<Optional<Refusal>> doubted =
-                    append(new ArchiveCommand.Doubt(isOnCopy && ahead.state().version() <= versionAtGate), null);
+            CompletableFuture<Optional<Refusal>> doubted = append(new ArchiveCommand.Doubt(true), null);
             if (doubted.isCompletedExceptionally()) {
                 return doubted;
             }
@@ -267,6 +267,20 @@ final class Consensus {
                 .filter(entry -> entry.decision().patch() != null)
                 .count();
         restarts.note(member, stored, applied, applied + toCome);
+        if (!isPassingRestarts) {
+            isPassingRestarts = true;
+            loop.schedule(RESTART_PAUSE, this::passRestarts);
+        }
+    }
+
+    /** An idle store makes no change by itself, so members that restart in turn would seem to have restarted together. */
+    private void passRestarts() {
+        isPassingRestarts = !knowsLeader();
+        if (isPassingRestarts) {
+            loop.schedule(RESTART_PAUSE, this::passRestarts);
+        } else if (leads() && restarts.needChangeAfter(feed.state().version())) {
+            loop.detach(commit(Command.Put.NOTHING, null));
+        }
     }
 
     /** Whether the store has made a change since this member's gate. After most {@link Restarts}, the first is the doubt. */

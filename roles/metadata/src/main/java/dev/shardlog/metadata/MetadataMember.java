@@ -84,7 +84,6 @@ public final class MetadataMember {
 
     private @Nullable Gate gate;
     private @Nullable Running running;
-    private boolean isOnCopy;
     private Supplier<Stream<Address>> contacts = Stream::empty;
 
     /** Counts the times that it has left Raft or its gate, so that what was begun before is dropped. */
@@ -188,22 +187,6 @@ public final class MetadataMember {
         return running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + seats.members();
     }
 
-    /** Call it at once if the disk is a copy, which may be a backup. Completes once the store has doubted it, or had no need to. */
-    public CompletableFuture<Done> runOnCopiedDisk() {
-        CompletableFuture<Done> checked = new CompletableFuture<>();
-        awaitWork(checked);
-        return checked;
-    }
-
-    private void awaitWork(CompletableFuture<Done> checked) {
-        isOnCopy = running == null || !running.consensus().isAtWork();
-        if (isOnCopy) {
-            loop.schedule(loop.timings().heartbeat(), () -> awaitWork(checked));
-        } else {
-            checked.complete(Done.DONE);
-        }
-    }
-
     /** The state that this member has applied. */
     public ClusterState state() {
         return feed.state();
@@ -281,7 +264,7 @@ public final class MetadataMember {
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
             Consensus consensus = new Consensus(
-                    scope, network, runs, seats, store, feed, transfers, tuning, restarted, isOnCopy, this::startAgain);
+                    scope, network, runs, seats, store, feed, transfers, tuning, restarted, this::startAgain);
             List<Address> others = seats.members().stream()
                     .filter(member -> !member.equals(self))
                     .toList();

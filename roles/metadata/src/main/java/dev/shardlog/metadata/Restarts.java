@@ -32,6 +32,11 @@ final class Restarts {
         onDisks = Math.max(onDisks, Math.max(stored, logged));
     }
 
+    /** Whether a minority's restarts may still count on some member, which may have seen one version more when it noted them. */
+    boolean needChangeAfter(long version) {
+        return version <= onDisks + 1 && 2 * restarted.size() <= members;
+    }
+
     boolean putInDoubt(long version) {
         return version <= onDisks && 2 * restarted.size() > members;
     }

@@ -38,7 +38,7 @@ import java.util.List;
  * seen-ends          the {@link SeenEnds}
  * witnessed-1, -2    the {@link WitnessFiles}
  * members            the {@link KnownMembers}
- * stamp              a metadata member's {@link FolderStamp}
+ * stamp              left by a metadata member of 0.7.0, and not read
  * misplaced-*        a file of the role that the {@link TopFolder} has set aside
  * state/             the role's files
  * </pre>
@@ -127,10 +127,6 @@ public final class DataFolder implements AutoCloseable {
                 SeenVersion.readDebt(top),
                 seen.version() > 0 && !disk().list().isEmpty(),
                 SeenEnds.read(top).max(WitnessFiles.positionsOn(top)));
-    }
-
-    public FolderStamp stamp() throws IOException {
-        return new FolderStamp(top, folder.resolve(LOCK));
     }
 
     /** The folder itself. */

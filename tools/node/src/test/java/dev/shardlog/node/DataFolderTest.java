@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,12 +40,6 @@ class DataFolderTest {
                         .orElseThrow());
     }
 
-    private boolean showsCopy() throws IOException {
-        try (DataFolder data = claim(Role.METADATA)) {
-            return data.stamp().showsCopy();
-        }
-    }
-
     @Test
     void theMembersThatANodeRemembersAreFoundBesideItsList() throws IOException {
         blueprint.create(dir);
@@ -57,28 +50,6 @@ class DataFolderTest {
                 config.resolveSibling("data/members"), Wire.encode(new Seating(9, 257, List.of(successor), List.of())));
 
         assertThat(DataFolder.membersKnownTo(config)).containsAll(listed).contains(successor);
-    }
-
-    @Test
-    void aFolderShowsAsACopyUntilItIsStampedAgain() throws IOException, InterruptedException {
-        assertThat(showsCopy()).isFalse();
-        try (DataFolder data = claim(Role.METADATA)) {
-            data.stamp().renew();
-        }
-        assertThat(showsCopy()).isFalse();
-
-        Thread.sleep(50); // Birth times are as coarse as the kernel's tick.
-        Path copied = Files.copy(dir.resolve("lock"), dir.resolve("copied"));
-        Files.move(copied, dir.resolve("lock"), StandardCopyOption.REPLACE_EXISTING);
-        assertThat(showsCopy()).isTrue();
-
-        try (DataFolder data = claim(Role.METADATA)) {
-            data.stamp().renew();
-        }
-        assertThat(showsCopy()).isFalse();
-
-        Files.write(dir.resolve(FolderStamp.FILE), new byte[12]);
-        assertThat(showsCopy()).as("damage shows as a copy").isFalse();
     }
 
     private void misplace(byte[] contents, String proper, String name) throws IOException {

@@ -4,6 +4,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ArchiveDoubt;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.testkit.SimBucket;
@@ -24,14 +25,34 @@ class BucketOutageTest {
     }
 
     @Test
-    void aClusterStartsAndWritesOnBrokersWhileTheBucketIsDown() {
+    void allNodesButTheMembersRestartAndWriteOnBrokersWhileTheBucketIsDown() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.call(0).await();
+        SimBucket.Rule outage = scene.cluster.bucket().hold(call -> true);
+        restart(
+                scene,
+                Stream.of(Role.values()).filter(role -> role != Role.METADATA).toArray(Role[]::new));
+        scene.world.await(scene.call(0).attempt(Duration.ofSeconds(10)));
+
+        outage.lift();
+        scene.cluster.awaitGreen();
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    /** Only the archive can tell it from a start on backups. {@code ColdStartTest} has the words in health, and the operator's way out. */
+    @Test
+    void aClusterThatStartsWhileTheBucketIsDownWaitsForIt() {
         Scene scene = new Scene(1, BROKERS);
         scene.call(0).await();
         SimBucket.Rule outage = scene.cluster.bucket().hold(call -> true);
         restart(scene, Role.values());
-        scene.world.await(scene.call(0).attempt(Duration.ofSeconds(10)));
+        var second = scene.call(0).send();
+        scene.runMillis(20_000);
+        assertThat(second).isNotDone();
+        assertThat(ArchiveDoubt.reason(scene.cluster.state()).orElseThrow()).contains("compared with its archive");
 
         outage.lift();
+        scene.world.await(second);
         scene.cluster.awaitGreen();
         assertThat(scene.verify()).isEqualTo(2);
     }

@@ -3,9 +3,9 @@ package dev.shardlog.simulator.durability;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.testkit.KnownBug;
@@ -16,7 +16,6 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,6 @@ final class ColdStartTest {
     private final Map<String, SimDisk> oldDisks = new LinkedHashMap<>();
     private final Map<String, Seen> oldVersions = new HashMap<>();
     private final Map<String, byte[]> oldBucket = new HashMap<>();
-    private boolean showsAsCopy;
 
     private void backUpAndStop() {
         cluster.awaitGreen();
@@ -68,59 +66,16 @@ final class ColdStartTest {
         assertBackupIsStoppedByABucketThatIsLate(lateSeconds);
     }
 
-    /** On snapshots of volumes, nothing differs from a power loss in an outage of the bucket, after which brokers have to take writes. */
     @Test
-    @KnownBug(id = "loss-25", failsWith = "a write is taken")
     void aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers() {
         backUpAndStop();
         assertBackupIsStoppedByABucketThatIsLate(60);
-    }
-
-    @Test
-    void aBackupThatShowsAsACopyTakesNoWriteHoweverLateTheBucketAnswers() {
-        backUpAndStop();
-        showsAsCopy = true;
-        assertBackupIsStoppedByABucketThatIsLate(30);
-    }
-
-    @Test
-    void aClusterThatWasMovedNeedsItsBucketOnce() {
-        backUpAndStop();
-        SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
-        cluster.names().forEach(cluster::reboot);
-        List<CompletableFuture<Done>> checks = showMembersAsCopies();
-        assertNoWriteIsTaken(10);
-        assertThat(checks).allMatch(CompletableFuture::isDone);
-
-        cluster.names().forEach(name -> cluster.node(name).kill());
-        cluster.names().forEach(cluster::reboot);
-        assertNoWriteIsTaken(10);
-        assertThat(ask("GET /_cluster/health", "").json().toString()).contains("on copied folders");
-
-        outage.lift();
-        cluster.awaitGreen();
-        assertThat(ask("GET /rows/_doc/2", "").isOk()).isTrue();
-
-        cluster.bucket().refuse(call -> true);
-        cluster.names().forEach(name -> cluster.node(name).kill());
-        cluster.names().forEach(cluster::reboot);
-        runSeconds(15);
-        assertThat(write().isOk()).isTrue();
-    }
-
-    private List<CompletableFuture<Done>> showMembersAsCopies() {
-        return cluster.names(Role.METADATA).stream()
-                .map(name -> cluster.member(name).runOnCopiedDisk())
-                .toList();
     }
 
     private void assertBackupIsStoppedByABucketThatIsLate(int lateSeconds) {
         SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
         world.after(Duration.ofSeconds(lateSeconds), outage::lift);
         startFromBackup();
-        if (showsAsCopy) {
-            showMembersAsCopies();
-        }
 
         assertNoWriteIsTaken(lateSeconds + 10);
         assertThat(cluster.condition("metadata-1").waitingFor()).contains("a newer disk", "the archive");
@@ -153,7 +108,8 @@ final class ColdStartTest {
 
     @Test
     void aBackupFromBeforeTheArchiveTakesNoWrite() {
-        SimBucket.Rule unarchived = cluster.bucket().refuse(call -> true);
+        SimBucket.Rule unarchived = cluster.bucket()
+                .refuse(call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(Archive.PREFIX));
         runSeconds(5);
         backUp();
         unarchived.lift();
@@ -234,13 +190,34 @@ final class ColdStartTest {
         backUpAndStop();
         SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
         cluster.names().forEach(cluster::reboot);
-        runSeconds(5);
+        assertNoWriteIsTaken(30);
         assertThat(cluster.condition("writer-1").figures().get("shards")).isZero();
         assertThat(ask("GET /_cluster/health", "").json().toString()).contains("compared with its archive");
 
         outage.lift();
         cluster.awaitGreen();
         assertThat(write().isOk()).isTrue();
+    }
+
+    @Test
+    void anOperatorCanGoOnWithoutTheBucket() {
+        backUpAndStop();
+        SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
+        cluster.names().forEach(cluster::reboot);
+        assertNoWriteIsTaken(20);
+        assertThat(ask("GET /_cluster/health", "").json().toString()).contains("stop and 'declare-lost' object-log-1");
+
+        cluster.node("object-log-1").kill();
+        runSeconds(3);
+        assertThat(ask("POST /_cluster/nodes/object-log-1/_declare_lost", "").isOk())
+                .isTrue();
+        cluster.reboot("object-log-1");
+        runSeconds(5);
+        assertThat(write().isOk()).isTrue();
+
+        outage.lift();
+        cluster.awaitGreen();
+        assertThat(ask("GET /rows/_doc/2", "").isOk()).isTrue();
     }
 
     @Test

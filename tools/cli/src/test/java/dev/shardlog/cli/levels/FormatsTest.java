@@ -50,6 +50,9 @@ class FormatsTest {
     private static final String DRAWING_OF_MEMORY =
             "record | stamp: 8 | where the document's record before it starts, or 0: 4 | the row's length, or 0: 4 | row |";
 
+    /** Of a file that is no longer read or written. Level 5 does without it too. */
+    private static final String DRAWING_OF_FOLDER_STAMP = "| crc 4 | birth time in nanoseconds 8 |";
+
     private static Product product;
 
     @BeforeAll
@@ -79,7 +82,8 @@ class FormatsTest {
         Pins.OF_CHECKOUT.check(
                 "drawings.txt",
                 level -> String.join("\n", product.drawings) + "\n",
-                (pinned, now) -> assertThat(linesOnlyIn(pinned, now)).isSubsetOf(DRAWING_OF_MEMORY));
+                (pinned, now) ->
+                        assertThat(linesOnlyIn(pinned, now)).isSubsetOf(DRAWING_OF_MEMORY, DRAWING_OF_FOLDER_STAMP));
     }
 
     @Test

@@ -2,14 +2,11 @@ package dev.shardlog.node.roles;
 
 import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.metadata.MetadataTuning;
-import dev.shardlog.node.FolderStamp;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Worker;
 import java.util.List;
 import java.util.Map;
 
@@ -29,11 +26,6 @@ final class MetadataRole {
                     MetadataTuning.DEFAULT);
             started.findMembersIn(host.metadata()::state);
             started.hear(host.metadata().testimony());
-            FolderStamp stamp = node.data().stamp();
-            Worker worker = host.loop().worker("stamp");
-            host.loop()
-                    .detach((stamp.showsCopy() ? started.runOnCopiedDisk() : Done.now())
-                            .thenCompose(checked -> worker.run(stamp::renew)));
             return started;
         });
         host.joinReporting(() -> explain(member.condition(), config.address(), config.seat()));
