@@ -49,10 +49,14 @@ public final class Outages {
         this.loop = access.loop;
     }
 
-    /** If a request was refused for a reason of its own, the first question shows that. */
+    /** If a request was refused for a reason of its own, the first question shows that, and others wait only a round trip. */
     void suspect(int partition, Map<String, String> refusals) {
-        beganNs = out.isEmpty() ? loop.nowNs() : beganNs;
+        boolean begins = out.isEmpty();
         out.computeIfAbsent(partition, first -> new TreeMap<>()).putAll(refusals);
+        if (begins) {
+            beganNs = loop.nowNs();
+            askAboutOne();
+        }
     }
 
     /** Completes when every partition may be searched again, which is usually at once. Fails transiently after a while. */
