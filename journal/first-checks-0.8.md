@@ -30,18 +30,29 @@ Each group of fixes got a new tester, who also read the tests that had changed. 
 | Tokens | hang-2350: the fix stopped named tokens in outages that they had survived |
 | Deleted data, and the first testers' finds | loss-2360 and hang-2361, both in the fixes |
 
-## Leads that nobody has followed
+## Their leads
 
-- `RunTest.partsShareARunAndMergeIntoOneReport` failed once, at a load of 200: one part ended early, and the other waited 15 minutes for it. `RunThreads` had dropped the first part's error, and now reports it.
-- `POST /_log/_rejections` for a position far beyond the tail gave no answer within 20 s.
-- A CSV with a header of two names above wider rows of text takes it for a title, with only a note.
-- `matched_queries` within `top_hits` differs from OpenSearch beside a named `post_filter`.
-- An empty lenient `match` with `zero_terms_query: all` finds nothing on a field that is not indexed. `[null, "1,2"]` is taken for a point.
-- A repeated `deleteProducer` whose first answer was lost no longer tells the last sequence.
-- A reindex whose snapshot is damaged may fall back to a base from before a gap, and swap without that gap's documents.
-- `_delete_by_query` on an index that is being restored answers 200, and the copies arrive afterwards.
-- A source that begins to hide fields during its reindex shows them in the new index.
-- An earlier reload's rows have no mark. Once its job is forgotten and its alias removed, a reload of an older file through a second alias is undone.
-- A program that reads an export's parts in turn may lose those that wait for 1.5 retentions and 10 minutes, though it holds them.
-- `promote` of a mirror that was turned off says that the old cluster takes no more writes, and stops nothing.
-- `roll --force` takes a passing "no" from `can-stop` for final. A mistyped file for a bucket can echo part of a secret as an unknown key.
+A further tester followed these, and four from the checks of 0.7.0. Its fixes had no tester of their own. Each fix that has a test was seen to fail without it.
+
+| Lead | Result |
+|---|---|
+| A reindex falls back to a base from before a gap | Real, and the worst: passing errors of the bucket were enough. Fixed, [loss-2540](bugs/loss-2540.md). Checking that on real processes found [wrong-2548](bugs/wrong-2548.md), which the simulator had hidden |
+| A source begins to hide fields during its reindex | Real, also in a reload. Fixed, [security-2541](bugs/security-2541.md) |
+| `_delete_by_query` during a restore | Real. Fixed, [loss-2542](bugs/loss-2542.md) |
+| An earlier reload's rows undo a later one | Real. Fixed, [loss-2543](bugs/loss-2543.md) |
+| A short header of CSV is taken for a title | Real. Fixed but for two shapes, [loss-2544](bugs/loss-2544.md) |
+| A bucket's file echoes part of a secret | Real. Fixed, [security-2545](bugs/security-2545.md) |
+| The Java client's `call` fails a long poll | Real, and open (hang-2546): a poll with `wait=40s` fails. `read` is not affected |
+| `promote` of a mirror that was turned off | True by reading. It now says that it cannot stop such a cluster, [wrong-2547](bugs/wrong-2547.md) |
+| An empty lenient `match` | Real, for a text. Fixed, [wrong-2549](bugs/wrong-2549.md). `match_bool_prefix` also takes options there that OpenSearch refuses, and that stays |
+| `roll --force` takes a passing "no" for final | Fixed already, [hang-2480](bugs/hang-2480.md) |
+| A wide segment stops all erasure | Fixed already, [security-2004](bugs/security-2004.md) |
+| `_rejections` beyond the tail | No bug. It waits 60 s for the write to be applied, and answers `"unknown": 1` |
+| `[null, "1,2"]` is a point | No bug. The manual lists nulls among points as a difference |
+| An export's parts that wait too long | No bug, by reading. Erasure needs that limit, the manual states it, and the reader gets 404. `export` takes a page of each part in turn |
+| A repeated `deleteProducer` | No bug, by reading. It fails as `UNKNOWN`. If the first copy had only fenced the name, another call tells the sequence. If that had freed it, nothing is left to tell |
+| `matched_queries` in `top_hits` | Not reproduced. Beside a named `post_filter`, with a named query and without, the answers were OpenSearch's |
+| A page of large rejections always times out | Not reproduced. 400 of 400 KB took 4 s from a bucket that needs 80 ms for a get. The time grows with their bytes, and 1,000 of 1 MiB were not tried |
+| `RunTest.partsShareARunAndMergeIntoOneReport` failed once | Not followed. It now reports the error that it had dropped |
+
+Twenty-one odd documents also went through `export` and `load`, `restore` and `reindex`, and kept their bytes and versions.
