@@ -85,6 +85,11 @@ public record ApiError(Detail error, int status) {
                 .as(type.equals(Failure.OVERTAKEN) || type.equals("resource_already_exists_exception") ? type : "");
     }
 
+    /** Whether a read was refused because there are too many, as against for its size. Both have one type, as in OpenSearch. */
+    public static boolean isForWantOfTime(Failure failure) {
+        return failure.kind() == Failure.Kind.OVERLOADED && failure.getMessage().contains(" time for");
+    }
+
     /** Whether a load balancer says by this answer that it reaches no node. */
     static boolean isFromEmptyBalancer(int status, byte[] body) {
         return status >= 502 && status <= 504 && !isTheClusters(parse(body));

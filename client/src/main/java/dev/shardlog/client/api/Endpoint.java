@@ -118,6 +118,10 @@ final class Endpoint {
         return !suspects && !isStalled();
     }
 
+    boolean isSwamped() {
+        return turns.isSwamped();
+    }
+
     /** Runs {@code stalled} if, while this answer is awaited, the node stops answering anything or it is {@code tooSlow}. */
     void watchRead(CompletableFuture<?> answer, BooleanSupplier tooSlow, Runnable stalled) {
         watchedReads.add(new Read(System.nanoTime(), answer, tooSlow, stalled));

@@ -1,9 +1,11 @@
 package dev.shardlog.client.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Periods;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,12 +13,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of {@link HttpApi}: it chooses their nodes, repeats and hedges them, and gives each order its version. */
 final class Failover {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LONGEST_WAIT = Duration.ofDays(1);
     private static final int MAX_ANSWERED_ATTEMPTS = 3;
     static final String JSON = "application/json";
     static final String DRY_RUN = "?dry_run";
@@ -25,6 +29,15 @@ final class Failover {
     /** The paths that take something other than a {@code GET}, and no order. */
     private static final Pattern NO_ORDER = Pattern.compile(
             "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|export|rejections)([/?]|$)|/_log/producers([?]|$)");
+
+    private static final Pattern SEARCHES = Pattern.compile("/_(search|count)([/?]|$)");
+    private static final Pattern POLLS = Pattern.compile("[?&]wait(=|_for_(status|no_))");
+    private static final Pattern ASKED_TIME =
+            Pattern.compile("[?&](?:wait|timeout)=([0-9]{1,9}(?:\\.[0-9]+)?)([a-z]+)");
+
+    private static final Failure NO_TIME = new Failure(
+            Failure.Kind.OVERLOADED,
+            "the cluster has no time for more of this client's reads, so this one was not sent");
 
     /**
      * What the copies of an order share.
@@ -50,8 +63,20 @@ final class Failover {
             this(method, path, body, accept, timeout, repeatable, false, null);
         }
 
+        /** One whose path may ask the node to wait. That time is added to its timeout. */
+        static Call of(String method, String path, byte[] body, boolean reads) {
+            boolean polls = POLLS.matcher(path).find();
+            Matcher asked = ASKED_TIME.matcher(path);
+            Duration wait = asked.find()
+                    ? Periods.parse((long) Math.ceil(Double.parseDouble(asked.group(1))) + asked.group(2))
+                            .orElse(Duration.ZERO)
+                    : polls ? TIMEOUT : Duration.ZERO;
+            Duration timeout = TIMEOUT.plus(wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT);
+            return new Call(method, path, body, JSON, timeout, reads, reads && !polls, null);
+        }
+
         boolean polls() {
-            return timeout.compareTo(TIMEOUT) > 0;
+            return method.equals("GET") && !hedged && timeout.compareTo(TIMEOUT) > 0;
         }
 
         boolean readsLog() {
@@ -67,6 +92,11 @@ final class Failover {
     private final Spares spares;
     private final ReadPace pace = new ReadPace();
 
+    /** The indexers may have time for gets while they have none for searches. */
+    private final ReadWindow searches = new ReadWindow(System.nanoTime());
+
+    private final ReadWindow gets = new ReadWindow(System.nanoTime());
+
     Failover(Endpoints endpoints, Spares spares) {
         this.endpoints = endpoints;
         this.spares = spares;
@@ -74,12 +104,45 @@ final class Failover {
 
     CompletableFuture<byte[]> send(Call call) {
         String path = call.path();
+        ReadWindow window = windowOf(call);
+        if (window != null) {
+            return within(window, call);
+        }
         return call.method().equals("GET")
                         || call.method().equals("HEAD")
                         || path.endsWith(DRY_RUN)
                         || NO_ORDER.matcher(path).find()
                 ? spread(call)
                 : order(call, System.nanoTime());
+    }
+
+    private @Nullable ReadWindow windowOf(Call call) {
+        if (!call.hedged()) {
+            return null;
+        }
+        return call.path().contains("/_doc/")
+                ? gets
+                : SEARCHES.matcher(call.path()).find() ? searches : null;
+    }
+
+    /** Whether a read that one node has refused may go to another. Later ones prefer the others in any case. */
+    private boolean allowsRetry(Call call, Endpoint refuser) {
+        ReadWindow window = windowOf(call);
+        endpoints.demote(refuser);
+        return (window == null || !window.isFull(System.nanoTime())) && pace.allowsRetry();
+    }
+
+    private CompletableFuture<byte[]> within(ReadWindow window, Call call) {
+        if (endpoints.areSwamped() || !window.admit(System.nanoTime())) {
+            return failedFuture(NO_TIME);
+        }
+        return completedFuture(call)
+                .thenCompose(this::spread)
+                .whenComplete((body, error) -> window.end(
+                        error != null
+                                && Failure.cause(error) instanceof Failure failure
+                                && ApiError.isForWantOfTime(failure),
+                        System.nanoTime()));
     }
 
     /** An order that is overtaken is given anew, unless it could then take effect twice. */
@@ -188,7 +251,7 @@ final class Failover {
                                             && rest.getFirst().usable()
                                     : call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN);
                     retried.set(again && call.hedged() && failure.kind() == Failure.Kind.OVERLOADED);
-                    if (!again || (retried.get() && !pace.allowsRetry())) {
+                    if (!again || (retried.get() && !allowsRetry(call, endpoint))) {
                         throw failure;
                     }
                     // All of the client's own nodes may be cut off together, so the last try goes to another.

@@ -391,7 +391,7 @@ public final class HttpApi implements AutoCloseable {
 
     /**
      * Any other request, with its path escaped. Only a {@code GET} is repeated once it may have arrived, unless it opens or
-     * moves a scroll.
+     * moves a scroll. It fails after 30 s, plus the {@code wait} or {@code timeout} that its path names.
      */
     public CompletableFuture<JsonNode> call(String method, String path, String body) {
         return raw(
@@ -413,7 +413,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean reads) {
-        return failover.send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads, null))
+        return failover.send(Call.of(method, path, body.getBytes(UTF_8), reads))
                 .thenApply(answer ->
                         answer.length == 0 ? ApiJson.MAPPER.missingNode() : ApiJson.decode(answer, JsonNode.class));
     }

@@ -1,10 +1,12 @@
 package dev.shardlog.client.api;
 
 import dev.shardlog.runtime.Done;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +23,9 @@ final class Turns {
 
     private final SequencedSet<CompletableFuture<Done>> waiting = new LinkedHashSet<>();
     private final SequencedMap<CompletableFuture<Done>, Long> runningSinceNs = new LinkedHashMap<>();
+
+    /** Slow requests, which count only against the highest bound. */
+    private final Set<CompletableFuture<Done>> excused = new HashSet<>();
 
     /** One thread at a time gives turns, so requests that end at once do not recurse. */
     private boolean giving;
@@ -53,6 +58,7 @@ final class Turns {
         synchronized (this) {
             waiting.remove(turn);
             runningSinceNs.remove(turn);
+            excused.remove(turn);
         }
         give();
     }
@@ -60,9 +66,16 @@ final class Turns {
     /** The node answers, so requests that began before this time are slow for reasons of their own, and must hold up no others. */
     void excuse(long beforeNs) {
         synchronized (this) {
-            runningSinceNs.values().removeIf(sinceNs -> sinceNs - beforeNs < 0);
+            while (!runningSinceNs.isEmpty() && runningSinceNs.firstEntry().getValue() - beforeNs < 0) {
+                excused.add(runningSinceNs.pollFirstEntry().getKey());
+            }
         }
         give();
+    }
+
+    /** Whether an overload has raised the bound all the way, and as many again wait. A burst never does that. */
+    synchronized boolean isSwamped() {
+        return atOnce == MOST_AT_ONCE && waiting.size() >= MOST_AT_ONCE;
     }
 
     synchronized boolean isWaitedFor() {
@@ -79,7 +92,7 @@ final class Turns {
         while (true) {
             CompletableFuture<Done> next;
             synchronized (this) {
-                if (waiting.isEmpty() || runningSinceNs.size() >= atOnce) {
+                if (waiting.isEmpty() || runningSinceNs.size() >= Math.min(atOnce, MOST_AT_ONCE - excused.size())) {
                     giving = false;
                     return;
                 }

@@ -301,6 +301,24 @@ class HttpApiTest {
         assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(1500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"no time for more, true", "no memory left, false"})
+    void onlyAnExcessOfSearchesIsRefusedInTheClient(String reason, boolean refuses) {
+        Node node = new Node(refusing(new Failure(Failure.Kind.OVERLOADED, reason)));
+        try (HttpApi api = api(node)) {
+            assertFails(api.search("things", "{}"), Failure.Kind.OVERLOADED, reason);
+            node.answer = null;
+            List<CompletableFuture<?>> calls = searches(api, 50);
+            List<CompletableFuture<?>> others =
+                    List.of(api.get("things", "1"), api.health(), api.call("GET", "/_cat/indices", ""));
+
+            assertThat(calls.getLast().isCompletedExceptionally()).isEqualTo(refuses);
+            node.late.complete(GREEN);
+            others.forEach(other -> assertThat(other.join()).isNotNull());
+            assertThat(calls.getFirst().join()).isNotNull();
+        }
+    }
+
     @Test
     void searchesThatOneNodeRefusesAllGoToAnother() {
         Reply refusal = refusing(new Failure(Failure.Kind.OVERLOADED, "no memory"));

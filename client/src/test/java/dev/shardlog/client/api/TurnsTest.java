@@ -3,7 +3,6 @@ package dev.shardlog.client.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.runtime.Done;
-import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +37,7 @@ class TurnsTest {
         call(10_000);
         while (!underWay.isEmpty()) {
             assertThat(underWay).hasSizeLessThanOrEqualTo(64);
+            assertThat(turns.isSwamped()).isFalse();
             answer();
         }
     }
@@ -63,10 +63,28 @@ class TurnsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2010", failsWith = "requests under way")
     void theBoundHoldsWhenTheOverloadedNodeIsSlow() {
         overload(5000);
         turns.excuse(System.nanoTime() + 1);
         assertThat(underWay.size()).as("requests under way").isLessThanOrEqualTo(1024);
+    }
+
+    @Test
+    void slowRequestsHoldUpNoOthersBelowThatBound() {
+        call(10_000);
+        for (int round = 1; round < 40; round++) {
+            assertThat(underWay).hasSize(Math.min(64 * round, 1024));
+            turns.excuse(System.nanoTime() + 1);
+        }
+        answer();
+        assertThat(underWay).hasSize(1024);
+    }
+
+    @Test
+    void onlyAnOverloadSwampsANode() {
+        overload(500);
+        assertThat(turns.isSwamped()).isFalse();
+        overload(5000);
+        assertThat(turns.isSwamped()).isTrue();
     }
 }

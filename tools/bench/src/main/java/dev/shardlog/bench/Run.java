@@ -294,7 +294,7 @@ public final class Run {
         }
         long loaded = generator.preload();
         if (indexed) {
-            queries.preload();
+            queries.preload(site::apiWith);
             Calls.insist(() -> stage.api().refresh(stage.index()), INDEXING_PATIENCE, Duration.ofSeconds(1));
             awaitReplicas();
         }

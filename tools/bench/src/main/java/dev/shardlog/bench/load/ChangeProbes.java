@@ -5,6 +5,7 @@ import dev.shardlog.bench.RunThreads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Metric;
+import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -60,8 +62,8 @@ final class ChangeProbes {
         }
     }
 
-    /** Returns once every probe has been found or given up. */
-    void run() throws InterruptedException {
+    /** Returns once every probe has been found or given up. {@code askers} gives the client for a probe's number. */
+    void run(IntFunction<HttpApi> askers) throws InterruptedException {
         List<Thread> finders = new ArrayList<>();
         for (int next = 0; wanted && next < stage.scenario().durationS() * PROBES_PER_S; next++) {
             int number = next;
@@ -79,7 +81,9 @@ final class ChangeProbes {
                 stage.clock().sleepUntil(batch.dueS);
                 traffic.errands().send(batch);
                 finders.add(stage.workers().start(() -> {
-                    double waitS = batch.await(LoadClients.PATIENCE) ? find(number, search) : Double.POSITIVE_INFINITY;
+                    double waitS = batch.await(LoadClients.PATIENCE)
+                            ? find(askers.apply(number), number, search)
+                            : Double.POSITIVE_INFINITY;
                     visible.get(write.shard()).record(batch.dueS, waitS, 1);
                 }));
             }
@@ -88,13 +92,13 @@ final class ChangeProbes {
     }
 
     /** A probe keeps to one zone and one choice of replicas. Otherwise it would time only the quickest of them. */
-    private double find(int number, String search) throws InterruptedException {
+    private double find(HttpApi api, int number, String search) throws InterruptedException {
         String path = "/" + stage.index() + "/_search?preference=probe-" + number;
         double ackedS = stage.clock().nowS();
         for (double ageS = 0;
                 ageS < LoadClients.PATIENCE.toSeconds();
                 ageS = stage.clock().nowS() - ackedS) {
-            if (Calls.attempt(traffic.asker(number).call("GET", path, search))
+            if (Calls.attempt(api.call("GET", path, search))
                     .filter(answer -> !answer.path("hits").path("hits").isEmpty())
                     .isPresent()) {
                 return stage.clock().nowS() - ackedS;

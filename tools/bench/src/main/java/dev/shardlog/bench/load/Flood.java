@@ -6,8 +6,6 @@ import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.client.api.HttpApi;
-import dev.shardlog.runtime.Principal;
-import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -18,10 +16,8 @@ final class Flood {
     /** {@code connector} reaches the cluster with a token. The searches that succeed are recorded in {@code served}. */
     static void run(Stage stage, Scenario.Flood spec, Function<String, HttpApi> connector, Waits served)
             throws InterruptedException {
-        String name = "flood-" + Long.toString(System.currentTimeMillis(), 36);
-        String token = Calls.await(stage.api().createToken(name, List.of(Principal.Right.READ)))
-                .token();
-        try (HttpApi api = connector.apply(token)) {
+        try (Reader reader = Reader.create(stage, "flood", connector)) {
+            HttpApi api = reader.api();
             stage.clock().sleepUntil(spec.fromS());
             RunThreads.join(Stream.generate(() -> stage.workers().start(() -> {
                         for (double sentS = stage.clock().nowS();
@@ -35,8 +31,6 @@ final class Flood {
                     }))
                     .limit(spec.connections())
                     .toList());
-        } finally {
-            Calls.attempt(stage.api().revokeToken(name));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.bench.load;
 
 import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.RunThreads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Scenario;
@@ -25,9 +26,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Open-loop gets and searches, and the probes that time how soon a search finds a write. */
@@ -62,6 +65,9 @@ public final class Queries {
     /** The probes that no search has found yet, by number. */
     private final NavigableMap<Long, Probe> unseen = new ConcurrentSkipListMap<>();
 
+    /** Looks for the probes in an overload. Among the queries, a probe would time their line and their refusals, and not its write. */
+    private volatile @Nullable Reader watcher;
+
     private volatile String firstFailure = "";
 
     public Queries(Stage stage, LoadClients traffic) {
@@ -72,8 +78,15 @@ public final class Queries {
         this.changes = new ChangeProbes(stage, traffic, changeVisible);
     }
 
-    /** Writes the products that probes change. */
-    public void preload() throws InterruptedException {
+    /**
+     * Writes the products that probes change.
+     *
+     * @param connector reaches the cluster with another token
+     */
+    public void preload(Function<String, HttpApi> connector) throws InterruptedException {
+        if (stage.scenario().overloads()) {
+            watcher = Reader.create(stage, "probes", connector);
+        }
         changes.preload();
     }
 
@@ -83,11 +96,13 @@ public final class Queries {
      * @param connector reaches the cluster with another token
      */
     public List<Thread> start(Function<String, HttpApi> connector) {
-        Thread prober = stage.workers().startTimed("probes", this::sendProbes);
-        Thread finder = stage.workers().start(() -> findProbes(prober));
-        Thread changer = stage.workers().startTimed("changes", changes::run);
         Scenario.Queries spec = stage.scenario().queries();
-        List<Thread> threads = new ArrayList<>(List.of(prober, finder, changer));
+        List<Thread> threads = new ArrayList<>();
+        threads.add(stage.workers().start(() -> {
+            try (Reader own = watcher) {
+                probe(own == null ? stage.api() : own.api(), own == null ? traffic::asker : _ -> own.api());
+            }
+        }));
         if (spec != null) {
             threads.add(stage.workers().startTimed("queries", () -> ask(spec)));
             Scenario.Flood flood = spec.flood();
@@ -96,6 +111,12 @@ public final class Queries {
             }
         }
         return threads;
+    }
+
+    private void probe(HttpApi finder, IntFunction<HttpApi> askers) throws InterruptedException {
+        Thread prober = stage.workers().startTimed("probes", this::sendProbes);
+        Thread changer = stage.workers().startTimed("changes", () -> changes.run(askers));
+        RunThreads.join(List.of(prober, stage.workers().start(() -> findProbes(finder, prober)), changer));
     }
 
     /** How long each query that failed took to do so. */
@@ -282,7 +303,7 @@ public final class Queries {
     }
 
     /** One search at a time looks for all the unseen probes, so that probing adds little load. */
-    private void findProbes(Thread prober) throws InterruptedException {
+    private void findProbes(HttpApi api, Thread prober) throws InterruptedException {
         double giveUpS = stage.scenario().durationS() + PROBE_PATIENCE_S;
         while ((prober.isAlive() || !unseen.isEmpty()) && stage.clock().nowS() < giveUpS) {
             double startS = stage.clock().nowS();
@@ -290,7 +311,7 @@ public final class Queries {
             if (oldest != null) {
                 String search = "{\"size\": " + PROBES_PER_POLL + ", \"query\": {\"range\": {\"probe\": {\"gte\": "
                         + oldest.getKey() + ", \"lt\": " + (oldest.getKey() + PROBES_PER_POLL) + "}}}}";
-                Calls.attempt(stage.api().search(stage.index(), search)).ifPresent(this::found);
+                Calls.attempt(api.search(stage.index(), search)).ifPresent(this::found);
             }
             stage.clock().sleepUntil(startS + PROBE_POLL_S);
         }

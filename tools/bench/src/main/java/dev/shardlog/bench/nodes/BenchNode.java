@@ -241,11 +241,20 @@ public final class BenchNode {
     /** Also notes a death that no fault has caused. */
     private boolean isRunning() {
         ProcessHandle running = process;
-        if (running != null && !running.isAlive()) {
+        if (running != null && hasEnded(running)) {
             deaths.add(name() + " died; its log ends:\n" + endOfLog());
             process = null;
         }
         return process != null;
+    }
+
+    /** On Linux, a process also seems dead while this one has no descriptor left with which to look at it. */
+    static boolean hasEnded(ProcessHandle process) {
+        return !process.isAlive()
+                && (Files.notExists(Path.of("/proc", Long.toString(process.pid())))
+                        || ProcessHandle.of(process.pid())
+                                .filter(now -> !now.equals(process))
+                                .isPresent());
     }
 
     /** Sends the sum of all that afflicts it now, and waits until it has confirmed. */

@@ -98,6 +98,11 @@ public record Scenario(
         return checks.stream().anyMatch(check -> check.metric() == metric);
     }
 
+    /** Whether its queries are meant to be more than the cluster can serve. */
+    public boolean overloads() {
+        return (queries != null && queries.timesBest() != null) || limits(Metric.QUERY_REFUSAL_P99_MS);
+    }
+
     /** A lognormal delay. */
     public record Delay(double p50, double p99) {
         public Delay {
