@@ -178,7 +178,8 @@ public final class Applier {
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
                 if (frontierOf(work.slot()) > positions[work.slot()]) {
                     if (overtakes) {
-                        // This gap begins at the frontier. Going back shows whether one takes in earlier writes too.
+                        // This gap begins beyond the position. Going back shows whether one takes in earlier writes
+                        // too.
                         waiting = true;
                         continue;
                     }
@@ -251,6 +252,15 @@ public final class Applier {
         return overtaking.frontier(slot, positions[slot]);
     }
 
+    /** Where this round goes on. */
+    private long unreadOf(int slot) {
+        return !overtakes ? positions[slot] : congestion.isPassing() ? passFrom(slot) : frontierOf(slot);
+    }
+
+    private long passFrom(int slot) {
+        return overtaking.passFrom(slot, positions[slot]);
+    }
+
     private Frontier frontier() {
         long[] reached = new long[positions.length];
         Arrays.setAll(reached, this::frontierOf);
@@ -289,6 +299,7 @@ public final class Applier {
         return new Standing(
                 store.searchable(),
                 frontier(),
+                IntStream.range(0, positions.length).mapToLong(this::passFrom).toArray(),
                 store.pendingBytes(),
                 store.unfrozenBytes(),
                 store.changedBytes(),
@@ -318,7 +329,7 @@ public final class Applier {
             @Nullable Precedence order)
             throws IOException {
         int slot = work.slot();
-        long from = overtakes ? frontierOf(slot) : positions[slot];
+        long from = unreadOf(slot);
         long next = from;
         for (int i = 0; i < records.size(); i++) {
             LogRecord record = records.get(i);
@@ -353,9 +364,8 @@ public final class Applier {
     private void plan(Effects.ShardEffects effects, int slot, List<LogRecord> records, Precedence order)
             throws IOException {
         String index = records.getFirst().write().index();
-        Predicate<LogRecord> wanted = congestion.isPassing()
-                ? later -> later.write().index().equals(index)
-                : later -> !overtaking.wasEarly(slot, later);
+        Predicate<LogRecord> wanted = later -> !overtaking.wasEarly(slot, later)
+                && (!congestion.isPassing() || later.write().index().equals(index));
         effects.plan(records.stream().filter(wanted).toList(), order);
     }
 
@@ -382,20 +392,23 @@ public final class Applier {
         return true;
     }
 
-    /** False if the frontier cannot pass the write. */
+    /** False if the round cannot pass the write. */
     private boolean overtake(Effects.ShardEffects effects, int slot, LogRecord record) throws IOException {
         if (!mayOvertake(slot)) {
             return false;
         }
-        if (congestion.yields(record)) {
+        Outcome outcome = null;
+        if (record.position() < frontierOf(slot)) {
+            outcome = overtaking.retry(slot, effects, record, congestion.yields(record));
+        } else if (congestion.yields(record)) {
             overtaking.skipIndex(slot, record);
-            return true;
+        } else {
+            outcome = overtaking.advance(slot, effects, record, congestion.isPassing());
         }
-        Outcome outcome = overtaking.advance(slot, effects, record, congestion.isPassing());
         if (outcome != null) {
             outcomes.add(slot, partition.shards().get(slot), record, outcome);
         }
-        return frontierOf(slot) > record.position();
+        return unreadOf(slot) > record.position();
     }
 
     /** Reads a document of a scope, if that is what its name stands for at the shard's present position. */

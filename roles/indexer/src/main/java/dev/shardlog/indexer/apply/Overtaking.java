@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *           position       frontier
  * </pre>
  *
- * Meanwhile the store is at no one position, so nothing may capture it. It is for the apply worker.
+ * A write that was skipped in an outage is <b>deferred</b>: the next pass goes back for it, since its turn may lie behind a costly
+ * backlog. Meanwhile the store is at no one position, so nothing may capture it. It is for the apply worker.
  */
 final class Overtaking {
     private static final int ENTRY_BYTES = 128;
@@ -39,8 +41,12 @@ final class Overtaking {
     /** The positions from which the writes to one index are skipped: all of them, and those of some ids. */
     private static final class Skipped {
         final Map<String, Long> ids = new HashMap<>();
-        final long first;
+
+        /** None of its writes below this is still skipped. */
+        long first;
+
         long all = NEVER;
+        boolean deferred;
 
         Skipped(long first) {
             this.first = first;
@@ -59,6 +65,9 @@ final class Overtaking {
 
         long frontier;
 
+        /** No deferred write lies below this. */
+        long deferredFrom = NEVER;
+
         Stretch(long start) {
             this.start = start;
             this.frontier = start;
@@ -67,6 +76,7 @@ final class Overtaking {
         boolean skips(LogRecord record) {
             Skipped skipped = indexes.get(record.write().index());
             return skipped != null
+                    && skipped.first <= record.position()
                     && Math.min(
                                     skipped.all,
                                     skipped.ids.getOrDefault(record.write().id(), NEVER))
@@ -101,6 +111,12 @@ final class Overtaking {
     long frontier(int slot, long position) {
         Stretch stretch = hasSkipped() ? stretches.get(slot) : null;
         return stretch == null ? position : stretch.frontier;
+    }
+
+    /** Where a pass goes on in a shard at this position. */
+    long passFrom(int slot, long position) {
+        Stretch stretch = hasSkipped() ? stretches.get(slot) : null;
+        return stretch == null ? position : Math.clamp(stretch.deferredFrom, position, stretch.frontier);
     }
 
     boolean hasSkipped(String index) {
@@ -157,7 +173,7 @@ final class Overtaking {
     /**
      * Applies the write at the frontier. Null if it is skipped, as the first of a stretch always is, or if it waits.
      *
-     * @param patient whether a write that is its index's next waits for its fields, with the frontier before it
+     * @param patient whether this is a pass. A write that is its index's next then waits for its fields, with the frontier before it
      */
     @Nullable
     Outcome advance(int slot, Effects.ShardEffects effects, LogRecord record, boolean patient) throws IOException {
@@ -175,19 +191,71 @@ final class Overtaking {
             return null;
         }
         Stretch stretch = pass(slot, record);
-        if (outcome == null || (!rejected.isEmpty() && rejectionBytes >= mostBytes)) {
-            skip(stretch, record);
-            return null;
+        if (outcome != null && keep(stretch, record, rejected)) {
+            return outcome;
         }
-        if (drops) {
-            stretch.drops.put(index, record.position());
-            indexBytes += bytesOf(index);
+        Skipped skipped = skip(stretch, record);
+        if (isNext && !patient) {
+            skipped.deferred = true;
+            stretch.deferredFrom = Math.min(stretch.deferredFrom, record.position());
+        }
+        return null;
+    }
+
+    /**
+     * Applies the write at {@link #passFrom}, which is below the frontier, if it is deferred. Null if it is not, or if it waits for its
+     * fields. One that needs its turn keeps the later ones of its index skipped.
+     *
+     * @param yields whether its index is costly
+     */
+    @Nullable
+    Outcome retry(int slot, Effects.ShardEffects effects, LogRecord record, boolean yields) throws IOException {
+        Stretch stretch = requireNonNull(stretches.get(slot));
+        Skipped skipped = stretch.indexes.get(record.write().index());
+        Outcome outcome = null;
+        stretch.deferredFrom = record.position();
+        if (skipped != null && skipped.deferred && stretch.skips(record)) {
+            List<Rejection> rejected = new ArrayList<>();
+            outcome = yields ? null : effects.applyEarly(record, rejected::add);
+            if (outcome == null && !yields && effects.mayPlanEarly(record)) {
+                return null;
+            }
+            outcome = outcome != null && keep(stretch, record, rejected) ? outcome : null;
+            skipped.deferred = outcome != null;
+            skipped.first = record.position() + (outcome == null ? 0 : 1);
+        }
+        if (++stretch.deferredFrom == stretch.frontier) {
+            stretch.deferredFrom = NEVER;
+            forgetRetried(stretch);
+        }
+        return outcome;
+    }
+
+    /** One index always stays, since that is how others tell that the store is at no one position. */
+    private static void forgetRetried(Stretch stretch) {
+        for (Iterator<Skipped> each = stretch.indexes.values().iterator(); each.hasNext(); ) {
+            Skipped skipped = each.next();
+            if (skipped.deferred && stretch.indexes.size() > 1) {
+                each.remove();
+            }
+            skipped.deferred = false;
+        }
+    }
+
+    /** Keeps what an early write leaves for its turn. False if there is no room for its rejection, which is all that it did. */
+    private boolean keep(Stretch stretch, LogRecord record, List<Rejection> rejected) {
+        if (!rejected.isEmpty() && rejectionBytes >= mostBytes) {
+            return false;
+        }
+        if (record.write().op() == Op.DROP) {
+            stretch.drops.put(record.write().index(), record.position());
+            indexBytes += bytesOf(record.write().index());
         }
         for (Rejection rejection : rejected) {
             stretch.rejections.put(record.position(), rejection);
             rejectionBytes += bytesOf(record.write().id()) + bytesOf(rejection.reason());
         }
-        return outcome;
+        return true;
     }
 
     /** Skips the write at the frontier, and all later ones to its index. */
@@ -208,7 +276,7 @@ final class Overtaking {
         return stretch.indexes.computeIfAbsent(index, first -> new Skipped(record.position()));
     }
 
-    private void skip(Stretch stretch, LogRecord record) {
+    private Skipped skip(Stretch stretch, LogRecord record) {
         Write write = record.write();
         Skipped skipped = skippedOf(stretch, record);
         if (write.op() == Op.DROP || idBytes >= mostBytes) {
@@ -217,6 +285,7 @@ final class Overtaking {
             skipped.ids.put(write.id(), record.position());
             idBytes += bytesOf(write.id());
         }
+        return skipped;
     }
 
     private static long bytesOf(String text) {

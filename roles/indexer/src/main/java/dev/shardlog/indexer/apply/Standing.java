@@ -5,6 +5,7 @@ import dev.shardlog.indexer.segments.Frontier;
 /**
  * How a store stands after a round of applying.
  *
+ * @param passFrom by slot, where a pass goes on: at the frontier, or at a write that an outage has deferred
  * @param full whether writes have to wait for a segment
  * @param installing whether another round would install more
  * @param installed whether this one has finished with a segment
@@ -12,6 +13,7 @@ import dev.shardlog.indexer.segments.Frontier;
 public record Standing(
         long[] searchable,
         Frontier frontier,
+        long[] passFrom,
         long pendingBytes,
         long unfrozenBytes,
         long changedBytes,

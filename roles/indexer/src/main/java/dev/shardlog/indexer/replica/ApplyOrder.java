@@ -17,18 +17,23 @@ final class ApplyOrder {
     }
 
     /** Overtakes while the metadata does not answer, and in a pass, and then goes back for what was skipped. Call between rounds. */
-    void choose(long[] applied, long[] frontier) {
+    void choose(long[] applied, long[] passFrom, long[] frontier) {
+        long[] before = unread(applied, passFrom, frontier);
         // A pass waits for the reading that its new field needs. If it skipped that write, the costly backlog would
         // come first.
-        passing = (passes.isOn(frontier) && !proposals.isStalled()) || (passing && proposals.isReading());
-        if (isOutdated()) {
-            overtakes = !overtakes;
-            for (int slot = 0; slot < applied.length; slot++) {
-                if (applied[slot] < frontier[slot]) {
-                    feeds.read(slot, overtakes ? frontier[slot] : applied[slot]);
-                }
+        passing = (passes.isOn(passFrom) && !proposals.isStalled()) || (passing && proposals.isReading());
+        overtakes = passing || proposals.isStalled();
+        long[] next = unread(applied, passFrom, frontier);
+        for (int slot = 0; slot < next.length; slot++) {
+            if (next[slot] != before[slot]) {
+                feeds.read(slot, next[slot]);
             }
         }
+    }
+
+    /** Where the next round goes on. */
+    long[] unread(long[] applied, long[] passFrom, long[] frontier) {
+        return passing ? passFrom : overtakes ? frontier : applied;
     }
 
     boolean isOutdated() {

@@ -93,6 +93,7 @@ public final class Replica implements LocalCopy {
     private long[] searchable;
     private long[] committed;
     private Frontier frontier;
+    private long[] passFrom;
     private boolean applying;
     private boolean full;
 
@@ -125,6 +126,7 @@ public final class Replica implements LocalCopy {
         this.applied = store.positions();
         this.searchable = store.searchable();
         this.committed = applied;
+        this.passFrom = applied;
         this.frontier = new Frontier(applied, Map.of(), store.unshown(), 0);
         this.bufferBytes = bufferBytes;
         this.duties = new Duties(false, false, false, false, 0, 1, applied);
@@ -188,7 +190,7 @@ public final class Replica implements LocalCopy {
 
     /** Where the next round goes on. */
     private long[] unread() {
-        return order.overtakes() ? frontier.applied() : applied;
+        return order.unread(applied, passFrom, frontier.applied());
     }
 
     private void apply() {
@@ -196,7 +198,7 @@ public final class Replica implements LocalCopy {
         if (closed || applying) {
             return;
         }
-        order.choose(applied, frontier.applied());
+        order.choose(applied, passFrom, frontier.applied());
         shortOfHeap = memory.isFull() || around.sources().isOutrunning();
         List<Applier.Work> works =
                 full || shortOfHeap ? List.of() : feeds.work(unread(), isFull() ? duties.reach() : null);
@@ -227,6 +229,7 @@ public final class Replica implements LocalCopy {
                     Standing standing = progress.standing();
                     searchable = standing.searchable();
                     frontier = standing.frontier();
+                    passFrom = standing.passFrom();
                     boolean moved = !Arrays.equals(before, unread());
                     full = standing.full();
                     pendingBytes = standing.pendingBytes();

@@ -89,22 +89,28 @@ class CostlyTenantTest {
     }
 
     @Test
-    @KnownBug(id = "hang-712", failsWith = "the write with the new field")
     void soIsOneWhoseNewFieldHadToWaitForTheMetadata() {
-        assertANewFieldPassesASlowBacklog(List.of("indexer-1"));
+        assertANewFieldPassesASlowBacklog(List.of("indexer-1"), List.of());
     }
 
     @Test
     void soIsOneWhoseNewFieldComesBehindASlowBacklog() {
-        assertANewFieldPassesASlowBacklog(List.of());
+        assertANewFieldPassesASlowBacklog(List.of(), List.of());
     }
 
-    private static void assertANewFieldPassesASlowBacklog(List<String> cutOff) {
+    @Test
+    @KnownBug(id = "hang-2610", failsWith = "the write with the new field")
+    void soIsOneWhoseNewFieldFollowsAPatchThatDoesNotFit() {
+        assertANewFieldPassesASlowBacklog(List.of(), List.of(Write.set("orders", "2", Shops.json("{'count':'many'}"))));
+    }
+
+    private static void assertANewFieldPassesASlowBacklog(List<String> cutOff, List<Write> before) {
         Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
         Rig rig = shops.rig;
         rig.slowWorkers.put("indexer-1", "invert");
         rig.cutFromMetadata.addAll(cutOff);
         logBacklog(shops);
+        rig.appendAll(before);
         rig.appendAll(List.of(Write.upsert("orders", "1", Shops.json("{'parcels':2}"))));
         rig.world.runFor(Duration.ofSeconds(10));
         rig.cutFromMetadata.clear();

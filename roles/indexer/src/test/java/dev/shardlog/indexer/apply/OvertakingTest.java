@@ -9,6 +9,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.indexer.MemoryFolders;
 import dev.shardlog.indexer.Model;
 import dev.shardlog.indexer.Rig;
+import dev.shardlog.indexer.Shops;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -86,6 +87,56 @@ class OvertakingTest {
         rig.restart("indexer-1", new MemoryFolders());
         rig.awaitReady();
         assertAlike(rig, twin);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soHasOneThatIsTriedAgainBehindACostlyBacklog(long seed) {
+        Random random = new Random(seed);
+        Rig rig = rig(seed);
+        Rig twin = rig(seed);
+        byte[] costly = Shops.json("{'settings':{'analysis':{'analyzer':{'default':{'tokenizer':'classic'}}}},"
+                        + "'mappings':{'properties':{'f':{'type':'text'}}}}")
+                .getBytes(UTF_8);
+        for (Rig each : List.of(rig, twin)) {
+            each.await(each.indexes.create("costly", costly));
+            each.world.runFor(Duration.ofSeconds(1));
+        }
+        rig.nodes.keySet().forEach(name -> rig.slowWorkers.put(name, "invert"));
+        for (Rig each : List.of(rig, twin)) {
+            each.appendAll(upserts("costly", 600, "{\"f\":\"" + "1-".repeat(4000) + "1\"}"));
+        }
+        List<Ack> acks = new ArrayList<>();
+        for (int outage = 0; outage < 3; outage++) {
+            cut(rig);
+            List<Write> writes = Stream.generate(() -> randomWrite(random))
+                    .filter(OvertakingTest::holdsUpNoField)
+                    .limit(300)
+                    .toList();
+            rig.appendAll(writes);
+            acks.addAll(twin.appendAll(writes));
+            rig.world.runFor(Duration.ofSeconds(3));
+            // The next outage may begin before all that was deferred has been tried again.
+            rig.cutFromMetadata.clear();
+            rig.world.runFor(Duration.ofMillis(100 + random.nextInt(400)));
+        }
+        rig.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(gets(rig, "events")).isEqualTo(gets(twin, "events"));
+        assertThat(outcomes(rig, acks)).isEqualTo(outcomes(twin, acks));
+        assertThat(rig.count("costly", "{\"match_all\":{}}")).isLessThan(600);
+        rig.slowWorkers.clear();
+        rig.awaitCleanup();
+        twin.awaitCleanup();
+        assertAlike(rig, twin);
+    }
+
+    /** A patch that does not fit its index holds up new fields until its turn (hang-2610). */
+    private static boolean holdsUpNoField(Write write) {
+        return write.index().equals("shop")
+                || write.op() == Op.UPSERT
+                || write.op() == Op.DELETE
+                || new String(write.doc(), UTF_8).matches("\\{\"stock\":-?[0-9]{1,2}}");
     }
 
     private static Write randomWrite(Random random) {
