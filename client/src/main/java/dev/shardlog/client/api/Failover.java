@@ -35,10 +35,6 @@ final class Failover {
     private static final Pattern ASKED_TIME =
             Pattern.compile("[?&](?:wait|timeout)=([0-9]{1,9}(?:\\.[0-9]+)?)([a-z]+)");
 
-    private static final Failure NO_TIME = new Failure(
-            Failure.Kind.OVERLOADED,
-            "the cluster has no time for more of this client's reads, so this one was not sent");
-
     /**
      * What the copies of an order share.
      *
@@ -134,7 +130,9 @@ final class Failover {
 
     private CompletableFuture<byte[]> within(ReadWindow window, Call call) {
         if (endpoints.areSwamped() || !window.admit(System.nanoTime())) {
-            return failedFuture(NO_TIME);
+            return failedFuture(new Failure(
+                    Failure.Kind.OVERLOADED,
+                    "the cluster has no time for more of this client's reads, so this one was not sent"));
         }
         return completedFuture(call)
                 .thenCompose(this::spread)

@@ -12,9 +12,10 @@ final class ReadWindow {
     private static final int LEAST = 16;
 
     /** A refusal takes one place and an answer gives this much. So the cluster still refuses a few, and is never left idle. */
-    private static final double PER_ANSWER = 0.05;
+    private static final double PER_ANSWER = 0.1;
 
-    private static final long OUTLASTS_REFUSALS_NS = Duration.ofSeconds(3).toNanos();
+    /** Its own refusals count too. If the limit ended while it held a flood back, the cluster would get all of that at once. */
+    private static final long OUTLASTS_REFUSALS_NS = Duration.ofSeconds(10).toNanos();
 
     private static final long FULL_FOR_NS = Duration.ofMillis(100).toNanos();
 
@@ -29,7 +30,7 @@ final class ReadWindow {
 
     /** If it admits the read, {@link #end} must follow. */
     synchronized boolean admit(long nowNs) {
-        if (nowNs - refusedNs > OUTLASTS_REFUSALS_NS) {
+        if (Math.min(nowNs - refusedNs, nowNs - fullNs) > OUTLASTS_REFUSALS_NS) {
             limit = Double.POSITIVE_INFINITY;
         }
         boolean admitted = underWay < limit;

@@ -46,12 +46,12 @@ class ReadWindowTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {11, 30, 300})
+    @ValueSource(ints = {13, 30, 300})
     void theExcessIsRefusedInTheClientAndTheClusterStaysFull(int perMs) {
         offer(perMs, 2000);
         offer(perMs, 10_000);
         assertThat(served).isEqualTo(100_000);
-        assertThat(refusedThere).isLessThan(served / 15);
+        assertThat(refusedThere).isLessThan(served / 9);
         assertThat(window.isFull(nowNs)).isTrue();
     }
 
@@ -66,9 +66,21 @@ class ReadWindowTest {
     @Test
     void aLaterBurstIsAdmittedWhole() {
         offer(30, 2000);
-        offer(1, 3100);
+        offer(1, 10_200);
         offer(10_000, 1);
         assertThat(refusedHere).isZero();
+    }
+
+    @Test
+    void theLimitLastsWhileItRefusesReads() {
+        offer(30, 2000);
+        while (window.admit(nowNs)) {
+            atCluster++;
+        }
+        for (int second = 0; second < 30; second++) {
+            nowNs += 1000 * MS;
+            assertThat(window.admit(nowNs)).isFalse();
+        }
     }
 
     @Test

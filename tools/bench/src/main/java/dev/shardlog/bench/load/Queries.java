@@ -187,7 +187,7 @@ public final class Queries {
         SplittableRandom random = stage.random("queries");
         Weighted kinds = new Weighted(shares(spec.mix()));
         Catalog catalog = stage.workload().catalog();
-        int most = spec.timesBest() == null ? MOST_IN_FLIGHT : MOST_IN_FLIGHT_IN_OVERLOAD;
+        int most = stage.scenario().overloads() ? MOST_IN_FLIGHT_IN_OVERLOAD : MOST_IN_FLIGHT;
         Semaphore room = new Semaphore(most);
         int asked = 0;
         double endS = stage.scenario().durationS();
