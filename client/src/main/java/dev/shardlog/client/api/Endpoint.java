@@ -118,10 +118,6 @@ final class Endpoint {
         return !suspects && !isStalled();
     }
 
-    boolean isSwamped() {
-        return turns.isSwamped();
-    }
-
     /** Runs {@code stalled} if, while this answer is awaited, the node stops answering anything or it is {@code tooSlow}. */
     void watchRead(CompletableFuture<?> answer, BooleanSupplier tooSlow, Runnable stalled) {
         watchedReads.add(new Read(System.nanoTime(), answer, tooSlow, stalled));
@@ -162,7 +158,7 @@ final class Endpoint {
      * no other node left to try is a {@code lastResort}, and waits out its timeout even if this one seems hung.
      *
      * @param polls whether it waits at the node for news. It then needs no turn
-     * @param wanted false once it need not be sent
+     * @param wanted false once it need not be sent. It may throw the failure to end with
      */
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
     CompletableFuture<Response> send(

@@ -70,12 +70,6 @@ final class Endpoints {
                 .toList();
     }
 
-    /** Whether a read could only join a line that grows. */
-    boolean areSwamped() {
-        return all.stream().anyMatch(Endpoint::isSwamped)
-                && all.stream().allMatch(node -> node.isSwamped() || !node.usable());
-    }
-
     /** A call has had to leave this node, so it becomes the last choice. */
     synchronized void demote(Endpoint endpoint) {
         List<Endpoint> order = new ArrayList<>(favourites);

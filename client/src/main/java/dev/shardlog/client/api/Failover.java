@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Failover {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+    private static final long LONGEST_IN_LINE_NS = Duration.ofMillis(100).toNanos();
     private static final int MAX_ANSWERED_ATTEMPTS = 3;
     static final String JSON = "application/json";
     static final String DRY_RUN = "?dry_run";
@@ -128,11 +129,19 @@ final class Failover {
         return (window == null || !window.isFull(System.nanoTime())) && pace.allowsRetry();
     }
 
+    /** Throws if a read has stood in line since before the overload was known. Served, it would make all behind it as late. */
+    private boolean isStillDue(Call call, long sinceNs) {
+        long nowNs = System.nanoTime();
+        ReadWindow window = nowNs - sinceNs > LONGEST_IN_LINE_NS ? windowOf(call) : null;
+        if (window != null && window.isFull(nowNs)) {
+            throw ReadWindow.refusal();
+        }
+        return true;
+    }
+
     private CompletableFuture<byte[]> within(ReadWindow window, Call call) {
-        if (endpoints.areSwamped() || !window.admit(System.nanoTime())) {
-            return failedFuture(new Failure(
-                    Failure.Kind.OVERLOADED,
-                    "the cluster has no time for more of this client's reads, so this one was not sent"));
+        if (!window.admit(System.nanoTime())) {
+            return failedFuture(ReadWindow.refusal());
         }
         return completedFuture(call)
                 .thenCompose(this::spread)
@@ -221,7 +230,7 @@ final class Failover {
                         call.timeout(),
                         rest.isEmpty(),
                         call.polls(),
-                        () -> !ended.get())
+                        () -> !ended.get() && isStillDue(call, sentNs))
                 .handle((response, error) -> {
                     if (call.hedged()) {
                         endpoint.reads.end();

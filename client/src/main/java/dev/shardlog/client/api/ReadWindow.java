@@ -1,5 +1,6 @@
 package dev.shardlog.client.api;
 
+import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,12 @@ final class ReadWindow {
     /** A refusal takes one place and an answer gives this much. So the cluster still refuses a few, and is never left idle. */
     private static final double PER_ANSWER = 0.1;
 
+    /** A refusal takes this share of a large limit. Thousands may have piled up before the first one came. */
+    private static final double PER_REFUSAL = 1.0 / 256;
+
+    /** The first limit leaves room for as many again, up to this, so that a stray refusal causes no others. */
+    private static final int MOST_ROOM = 128;
+
     /** Its own refusals count too. If the limit ended while it held a flood back, the cluster would get all of that at once. */
     private static final long OUTLASTS_REFUSALS_NS = Duration.ofSeconds(10).toNanos();
 
@@ -26,6 +33,12 @@ final class ReadWindow {
 
     ReadWindow(long nowNs) {
         fullNs = nowNs - FULL_FOR_NS;
+    }
+
+    static Failure refusal() {
+        return new Failure(
+                Failure.Kind.OVERLOADED,
+                "the cluster has no time for more of this client's reads, so this one was not sent");
     }
 
     /** If it admits the read, {@link #end} must follow. */
@@ -47,8 +60,8 @@ final class ReadWindow {
     /** @param refused whether every node that was asked had no time for it */
     synchronized void end(boolean refused, long nowNs) {
         if (refused) {
-            // The first limit leaves room, so that a stray refusal causes no others.
-            limit = Math.max(LEAST, Math.min(limit, LEAST + 2.0 * underWay) - 1);
+            limit = Math.min(limit, underWay + LEAST + Math.min(underWay, MOST_ROOM));
+            limit = Math.max(LEAST, limit - Math.max(1, limit * PER_REFUSAL));
             refusedNs = nowNs;
         } else {
             limit += PER_ANSWER;

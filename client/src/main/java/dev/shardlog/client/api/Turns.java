@@ -73,11 +73,6 @@ final class Turns {
         give();
     }
 
-    /** Whether an overload has raised the bound all the way, and as many again wait. A burst never does that. */
-    synchronized boolean isSwamped() {
-        return atOnce == MOST_AT_ONCE && waiting.size() >= MOST_AT_ONCE;
-    }
-
     synchronized boolean isWaitedFor() {
         return !waiting.isEmpty();
     }

@@ -320,6 +320,23 @@ class HttpApiTest {
     }
 
     @Test
+    void searchesThatStoodInLineAreNotSentOnceTheClusterRefuses() throws InterruptedException {
+        Node node = new Node(null);
+        try (HttpApi api = api(node)) {
+            List<CompletableFuture<?>> calls = searches(api, 5000);
+            Thread.sleep(150);
+            node.answer = refusing(new Failure(Failure.Kind.OVERLOADED, "no time for more"));
+            node.late.complete(node.answer);
+            while (!calls.getLast().isDone()) {
+                var _ = api.search("things", "{}");
+                Thread.sleep(1);
+            }
+            assertFails(calls.getLast(), Failure.Kind.OVERLOADED, "");
+            assertThat(node.requests).hasValueLessThan(5000);
+        }
+    }
+
+    @Test
     void searchesThatOneNodeRefusesAllGoToAnother() {
         Reply refusal = refusing(new Failure(Failure.Kind.OVERLOADED, "no memory"));
         // Reads prefer a node that is no indexer, so they keep coming back to the one that refuses.

@@ -84,6 +84,17 @@ class ReadWindowTest {
     }
 
     @Test
+    void aFewRefusalsStopAFloodThatHasPiledUp() {
+        for (int call = 0; call < 10_000; call++) {
+            assertThat(window.admit(nowNs)).isTrue();
+        }
+        for (int refusal = 0; refusal < 10; refusal++) {
+            window.end(true, nowNs);
+        }
+        assertThat(window.admit(nowNs)).isFalse();
+    }
+
+    @Test
     void aStrayRefusalCausesNoOthers() {
         offer(9, 100);
         assertThat(window.admit(nowNs)).isTrue();

@@ -37,7 +37,6 @@ class TurnsTest {
         call(10_000);
         while (!underWay.isEmpty()) {
             assertThat(underWay).hasSizeLessThanOrEqualTo(64);
-            assertThat(turns.isSwamped()).isFalse();
             answer();
         }
     }
@@ -78,13 +77,5 @@ class TurnsTest {
         }
         answer();
         assertThat(underWay).hasSize(1024);
-    }
-
-    @Test
-    void onlyAnOverloadSwampsANode() {
-        overload(500);
-        assertThat(turns.isSwamped()).isFalse();
-        overload(5000);
-        assertThat(turns.isSwamped()).isTrue();
     }
 }
