@@ -86,7 +86,7 @@ These were tried in `FeedPacingTest`, whose copies differ in speed by about two,
 ## Not built
 
 - **Speed for each second of CPU,** reported by the copies. On a starved host it overstates what a copy can do.
-- **Credit by index,** which [hang-304](bugs/hang-304.md)'s 429s need. Reports carry one position for a shard.
+- **Credit by index.** [hang-304](bugs/hang-304.md) later got a second credit, which all costly indexes share.
 
 ## What is still looser than the tests that it replaced
 

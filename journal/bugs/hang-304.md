@@ -24,12 +24,24 @@ of a replica's caller covered more. They now allow 100, and the request may no l
 
 **Cost,** unmeasured. One lookup for each pending document, and a copy of the positions of each index with pending text in each round.
 
+### Other indexes' feeds
+
+Writers paced every feed by the shard's position, which stays at the first skipped write, so a `_bulk` to another index got 429.
+A copy now also reports how far it has come without the skipped indexes, and names them. The partition's `FeedCredit` follows that. A second one, of the same class, follows the position, and exists only while some index is skipped.
+Only entries that write to such an index need it, and their producers wait in a line of their own. It replaces nothing, and adds no rule of control: without skipped writes all is as before.
+
+The position also passes the other indexes' writes, so its speed includes them. They therefore use the second credit up too, though they never wait for it. Otherwise the costly feed would get their rate, and its backlog would have no bound.
+
+**Cost.** Beside a heavy feed to another index, the costly one may get no turn until its backlog is gone, and for up to 10 s more. It works between nodes of level 6, and for up to 32 skipped indexes of a partition.
+
+**Test.** `CostlyFeedTest`, in the simulator. It has not run on real processes.
+
 ## Open
 
 | For another index | Cause | What a fix needs |
 |---|---|---|
 | Snapshots, cleanup, digests and the feed of changes wait | The store is at no one position | Checkpoints that record what was skipped |
-| `_bulk` gets 429 | Writers pace by the shard's position, which stays at the first skipped write | Pacing by index. Pacing by the frontier would leave the costly feed with no limit |
+| A new field waits behind a patch that does not fit | [hang-2610](hang-2610.md) | Claims by index |
 | A refresh waits once 32 indexes have floors beyond the backlog | The oldest floors are merged into those that bind every index | Floors for every index |
 
-`CostlyTenantTest.soDoesASnapshot` is expected to fail. The other two have no test.
+`CostlyTenantTest.soDoesASnapshot` is expected to fail. The refresh has no test.

@@ -396,7 +396,8 @@ final class HostedPartition {
                         replica.isBusy(),
                         replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4),
                         replica.isShortOfRoom(),
-                        replica.lag().isRecovering()));
+                        replica.lag().isRecovering(),
+                        replica.frontier().passing(slot)));
     }
 
     boolean isServing() {

@@ -3,11 +3,13 @@ package dev.shardlog.indexer.segments;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.routing.Refreshes;
+import dev.shardlog.reader.AskProgress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a replica has come, by slot, but for the writes that it has skipped because they wait for the metadata, or are costly.
@@ -22,6 +24,8 @@ public record Frontier(
         Map<String, long[]> skippedFrom,
         Map<String, long[]> unshownFrom,
         long bytes) {
+    private static final int MOST_REPORTED_INDEXES = 32;
+
     public Frontier(long[] applied, Map<String, long[]> skippedFrom, Map<String, long[]> unshownFrom, long bytes) {
         this(applied, lowest(applied, unshownFrom, name -> true), skippedFrom, unshownFrom, bytes);
     }
@@ -38,6 +42,23 @@ public record Frontier(
     /** The same for the writes that searches reflect. */
     public long[] searchableOf(Predicate<String> names) {
         return lowest(appliedOf(names), unshownFrom, names);
+    }
+
+    /** Null unless the shard has skipped writes, of no more indexes than a report can name. */
+    public AskProgress.@Nullable Passing passing(int slot) {
+        if (!hasSkipped() || skippedFrom.size() > MOST_REPORTED_INDEXES) {
+            return null;
+        }
+        List<String> skipped = skippedFrom.entrySet().stream()
+                .filter(index -> index.getValue()[slot] != Long.MAX_VALUE)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        long shown = unshownFrom.entrySet().stream()
+                .filter(index -> !skippedFrom.containsKey(index.getKey()))
+                .mapToLong(index -> index.getValue()[slot])
+                .reduce(applied[slot], Math::min);
+        return skipped.isEmpty() ? null : new AskProgress.Passing(applied[slot], shown, skipped);
     }
 
     /** Whether searches of the indexes with these names, or of all if there are none, reflect a target's floors. */

@@ -100,7 +100,7 @@ public final class Intake {
                 reply.refuse(place, Verdict.MOVED);
             } else if (append.isBarred()) {
                 offer(shard, entry, basis, reply, place, Standing.TURNED_AWAY, small);
-            } else if (shard.line.useTurn(entry)) {
+            } else if (shard.line.useTurn(entry) || shard.costly.line.useTurn(entry)) {
                 reply.measure(place, entry, shard.meter);
                 offer(shard, entry, basis, reply, place, Standing.HAS_TURN, small);
             } else {
@@ -143,17 +143,19 @@ public final class Intake {
             Standing standing,
             boolean small) {
         long next = shard.next();
-        Verdict refusal = refusalOf(shard, entry, standing, small);
+        boolean costly = shard.costly.note(entry, loop.nowNs());
+        Verdict refusal = refusalOf(shard, entry, standing, small, costly);
         if (refusal == Verdict.OVERLOADED) {
             reply.offerTurn(place);
         }
         shard.offer(entry, basis, reply, place, refusal);
         if (shard.next() > next && standing != Standing.HAS_TURN) {
-            pacer.take(shard, entry.count(), small);
+            pacer.take(shard, entry.count(), small, costly);
         }
     }
 
-    private @Nullable Verdict refusalOf(OwnedShard shard, Entry entry, Standing standing, boolean small) {
+    private @Nullable Verdict refusalOf(
+            OwnedShard shard, Entry entry, Standing standing, boolean small, boolean costly) {
         if (!budget.admits(shard, entry.size(), small)) {
             refusals++;
             return Verdict.OVERLOADED;
@@ -161,7 +163,8 @@ public final class Intake {
         if (keys >= keyLimit && entry.producer().isKey()) {
             return Verdict.TOO_MANY_KEYS;
         }
-        if (standing == Standing.TURNED_AWAY || (standing == Standing.NEWCOMER && !pacer.admits(shard, entry, small))) {
+        if (standing == Standing.TURNED_AWAY
+                || (standing == Standing.NEWCOMER && !pacer.admits(shard, entry, small, costly))) {
             return Verdict.PACED;
         }
         boolean jumpsLine = standing == Standing.NEWCOMER && budget.isShort() && shard.line.hasAhead(small);
@@ -198,6 +201,7 @@ public final class Intake {
             if (shard.line.size() > 0) {
                 shard.line.expire(loop.nowNs());
             }
+            shard.costly.expire(loop.nowNs());
             ShardLog log = shard.log();
             keys += log == null ? 0 : log.keyCount();
         }

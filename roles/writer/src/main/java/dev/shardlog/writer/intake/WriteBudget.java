@@ -94,7 +94,7 @@ public final class WriteBudget {
 
     /** Whether it would admit this much, after what the shard has promised. */
     public boolean hasRoom(OwnedShard shard, int bytes, boolean small) {
-        long promised = shard.line.promisedBytes();
+        long promised = shard.line.promisedBytes() + shard.costly.line.promisedBytes();
         return fitsWithoutLoan(shard, small ? bytes : promised + bytes, small)
                 || (shard.heldBytes() + promised < shareBytes() && canLend(lenderOf(shard)));
     }

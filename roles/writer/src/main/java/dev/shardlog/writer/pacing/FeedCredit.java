@@ -156,6 +156,13 @@ public final class FeedCredit {
         }
     }
 
+    /** Counts writes that need none of this credit. The copies' speed includes them, so those that do must leave them room. */
+    void pass(int writes) {
+        taken += writes;
+        room -= writes;
+        credit -= limited && credit >= -rate * NOTABLE_S ? writes : 0;
+    }
+
     private void refill(long nowNs) {
         double stepS = seconds(nowNs - refilledNs);
         refilledNs = nowNs;

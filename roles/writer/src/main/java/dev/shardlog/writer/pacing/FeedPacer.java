@@ -13,6 +13,7 @@ import dev.shardlog.writer.shard.OwnedShard;
 import dev.shardlog.writer.shard.OwnedShards;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class FeedPacer {
     private final OwnedShards shards;
     private final Set<String> asking = new HashSet<>();
     private Map<Integer, FeedCredit> credits = Map.of();
+    private final Map<FeedCredit, CostlyIndexes> costly = new HashMap<>();
     private Loop.Timer nextPoll;
     private boolean pollsSoon;
     private long limitedShards;
@@ -56,30 +58,35 @@ public final class FeedPacer {
     }
 
     /** For an entry that has no turn. One that is logged already is always answered. */
-    public boolean admits(OwnedShard shard, Entry entry, boolean small) {
+    public boolean admits(OwnedShard shard, Entry entry, boolean small, boolean isCostly) {
         ShardLog log = shard.writableLog();
         boolean admitted = log == null
-                || !shard.credit.isLimited()
+                || (!shard.credit.isLimited() && !isCostly)
                 || !log.isNew(entry)
-                || (!shard.line.hasAhead(small) && shard.credit.admits(small, loop.awakeNs()));
+                || ((!shard.credit.isLimited()
+                                || (!shard.line.hasAhead(small) && shard.credit.admits(small, loop.awakeNs())))
+                        && (!isCostly
+                                || (!shard.costly.line.hasAhead(small) && shard.costly.admits(small, loop.awakeNs()))));
         pacedEntries += admitted ? 0 : 1;
         return admitted;
     }
 
     /** Takes the credit for a turn, if there is any. */
-    boolean takeRoom(OwnedShard shard, TurnLine.Waiting waiting, boolean atOnce) {
+    boolean takeRoom(OwnedShard shard, TurnLine.Waiting waiting, boolean atOnce, boolean isCostly) {
         boolean small = waiting.small() || (shard.credit.sparesFeeds() && waiting.isNearlyOver(loop.nowNs()));
-        if (!shard.credit.admits(small, loop.awakeNs())) {
+        if ((isCostly && !shard.costly.admits(waiting.small(), loop.awakeNs()))
+                || !shard.credit.admits(small, loop.awakeNs())) {
             return false;
         }
         pacedEntries += atOnce ? 0 : 1;
-        take(shard, waiting.request().writes(), small);
+        take(shard, waiting.request().writes(), small, isCostly);
         return true;
     }
 
     /** For a turn, and for a logged entry that had none. */
-    public void take(OwnedShard shard, int writes, boolean small) {
+    public void take(OwnedShard shard, int writes, boolean small, boolean isCostly) {
         shard.credit.take(writes, small, loop.awakeNs());
+        shard.costly.take(writes, small, isCostly, loop.awakeNs());
         if (shard.credit.needsNews()) {
             pollSoon();
         }
@@ -105,15 +112,18 @@ public final class FeedPacer {
         Map<Integer, FeedCredit> kept = new TreeMap<>();
         Map<String, Map<Integer, Long>> tailsByIndexer = new TreeMap<>();
         limitedShards = 0;
+        costly.values().removeIf(indexes -> !indexes.update(nowNs));
         for (Partition partition : state.layout().partitions()) {
             Map<Integer, Long> tails = new TreeMap<>();
             FeedCredit credit = credits.getOrDefault(partition.id(), new FeedCredit(nowNs));
+            CostlyIndexes behind = costly.get(credit);
             int owned = 0;
             for (int number : partition.shards()) {
                 OwnedShard shard = shards.get(number);
                 if (shard != null) {
                     owned++;
                     shard.credit = credit;
+                    shard.costly.indexes = behind;
                     ShardLog log = shard.writableLog();
                     if (log != null) {
                         tails.put(number, log.tail());
@@ -122,17 +132,20 @@ public final class FeedPacer {
             }
             if (owned > 0) {
                 kept.put(partition.id(), credit);
-                credit.assign(
-                        partition.replicas(),
-                        (double) owned / partition.shards().size());
+                double share = (double) owned / partition.shards().size();
+                credit.assign(partition.replicas(), share);
+                if (behind != null) {
+                    behind.credit.assign(partition.replicas(), share);
+                }
                 credit.update(nowNs);
-                limitedShards += credit.slowsFeeds(nowNs) ? owned : 0;
+                limitedShards +=
+                        credit.slowsFeeds(nowNs) || (behind != null && behind.credit.slowsFeeds(nowNs)) ? owned : 0;
                 if (credit.slowsFeeds(nowNs) && loop.hasElapsed(loggedNs, LOG_GAP)) {
                     loggedNs = loop.nowNs();
                     LOG.info("feeds to partition {} are paced, since {}", partition.id(), credit.cause());
                 }
             }
-            if (!tails.isEmpty() && !credit.isIdle(tails)) {
+            if (!tails.isEmpty() && (behind != null || !credit.isIdle(tails))) {
                 partition
                         .replicas()
                         .forEach(indexer -> tailsByIndexer
@@ -147,7 +160,8 @@ public final class FeedPacer {
                 ask(indexer, tails);
             }
         });
-        pollsSoon = kept.values().stream().anyMatch(FeedCredit::needsNews);
+        pollsSoon = kept.values().stream().anyMatch(FeedCredit::needsNews)
+                || costly.values().stream().anyMatch(indexes -> indexes.credit.needsNews());
         nextPoll = loop.schedule(pollsSoon ? SHORT_PERIOD : PERIOD, this::poll);
     }
 
@@ -178,8 +192,18 @@ public final class FeedPacer {
             }
         }
         byPartition.forEach((credit, progress) -> {
-            credit.hear(indexer, progress, tails, loop.awakeNs());
-            if (credit.needsNews()) {
+            credit.hear(
+                    indexer,
+                    progress.stream().map(AskProgress.Progress::ofPassingWrites).toList(),
+                    tails,
+                    loop.awakeNs());
+            boolean skips = progress.stream().anyMatch(shard -> shard.passing() != null);
+            boolean isNews = skips && !costly.containsKey(credit);
+            if (skips || costly.containsKey(credit)) {
+                costly.computeIfAbsent(credit, first -> new CostlyIndexes(loop.awakeNs()))
+                        .hear(indexer, progress, tails, loop.awakeNs());
+            }
+            if (isNews || credit.needsNews()) {
                 pollSoon();
             }
         });

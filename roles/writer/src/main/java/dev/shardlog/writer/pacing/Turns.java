@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -33,6 +34,9 @@ public final class Turns {
     /** The one that was served longest ago is first, since those of a partition share its credit. */
     private final SequencedSet<OwnedShard> waitedFor = new LinkedHashSet<>();
 
+    /** The same for their {@link CostlyLine}s. */
+    private final SequencedSet<OwnedShard> waitedForByCostly = new LinkedHashSet<>();
+
     private final Set<FeedCredit> oldestIsNext = new HashSet<>();
 
     public Turns(Loop loop, OwnedShards shards, WriteBudget budget, FeedPacer pacer) {
@@ -44,8 +48,15 @@ public final class Turns {
     }
 
     public void ask(OwnedShard shard, TurnLine.Waiting waiting) {
-        if (shard.line.size() >= MOST_REMEMBERED / shards.all().size()) {
+        if (shard.line.size() + shard.costly.line.size()
+                >= MOST_REMEMBERED / shards.all().size()) {
             waiting.waiter().refuse(waiting.place(), Verdict.OVERLOADED);
+            return;
+        }
+        if (shard.costly.takes(waiting.request().producer(), loop.nowNs())) {
+            shard.costly.line.add(waiting);
+            waitedForByCostly.add(shard);
+            serve.request();
             return;
         }
         boolean isFirst = !shard.line.hasAhead(waiting.small());
@@ -58,6 +69,12 @@ public final class Turns {
 
     private void serveAll() {
         budget.recountIfShort();
+        for (OwnedShard shard : List.copyOf(waitedForByCostly)) {
+            if (shard.costly.line.serve(first -> takeRoom(shard, first, false, true), false, loop.nowNs())) {
+                waitedForByCostly.addLast(shard);
+            }
+        }
+        waitedForByCostly.removeIf(shard -> !shard.costly.line.hasAhead(false));
         Map<FeedCredit, ArrayDeque<OwnedShard>> rivals = new LinkedHashMap<>();
         for (OwnedShard shard : waitedFor) {
             boolean served = true;
@@ -69,7 +86,7 @@ public final class Turns {
         rivals.forEach(this::serveFeeds);
         waitedFor.removeIf(shard -> !shard.line.hasAhead(false));
         oldestIsNext.retainAll(rivals.keySet());
-        if (!waitedFor.isEmpty()) {
+        if (!waitedFor.isEmpty() || !waitedForByCostly.isEmpty()) {
             serve.request();
         }
     }
@@ -96,10 +113,11 @@ public final class Turns {
     }
 
     private boolean serveOne(OwnedShard shard, boolean atOnce) {
-        return shard.line.serve(
-                first -> budget.hasRoom(shard, first.request().bytes(), first.small())
-                        && pacer.takeRoom(shard, first, atOnce),
-                atOnce,
-                loop.nowNs());
+        return shard.line.serve(first -> takeRoom(shard, first, atOnce, false), atOnce, loop.nowNs());
+    }
+
+    private boolean takeRoom(OwnedShard shard, TurnLine.Waiting first, boolean atOnce, boolean isCostly) {
+        return budget.hasRoom(shard, first.request().bytes(), first.small())
+                && pacer.takeRoom(shard, first, atOnce, isCostly);
     }
 }

@@ -14,6 +14,7 @@ import dev.shardlog.writer.intake.Reply;
 import dev.shardlog.writer.intake.TableBudget;
 import dev.shardlog.writer.intake.WriteBudget;
 import dev.shardlog.writer.names.AliasFence;
+import dev.shardlog.writer.pacing.CostlyLine;
 import dev.shardlog.writer.pacing.FeedCredit;
 import dev.shardlog.writer.pacing.TurnLine;
 import java.util.ArrayDeque;
@@ -43,6 +44,7 @@ public final class OwnedShard {
     public final int epoch;
     public final StallTimer progress;
     public final TurnLine line = new TurnLine();
+    public final CostlyLine costly = new CostlyLine();
 
     /** Shared with the others of its partition, from the pacer's next poll. */
     public FeedCredit credit = new FeedCredit(0);
@@ -181,6 +183,7 @@ public final class OwnedShard {
         phase = Phase.CLOSED;
         lead(null);
         line.close();
+        costly.line.close();
         parked.forEach(waiting -> waiting.reply().refuse(waiting.place(), Verdict.MOVED));
         if (log != null) {
             log.close();

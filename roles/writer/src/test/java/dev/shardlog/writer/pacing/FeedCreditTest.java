@@ -116,7 +116,8 @@ class FeedCreditTest {
                             seenBusy,
                             replica.hasText && text > 2000,
                             shortOfRoom,
-                            replica.recovering)),
+                            replica.recovering,
+                            null)),
                     Map.of(0, tail),
                     nowNs());
         }
