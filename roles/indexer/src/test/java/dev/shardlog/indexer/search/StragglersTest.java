@@ -2,6 +2,8 @@ package dev.shardlog.indexer.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,29 @@ class StragglersTest {
         assertThat(tier.unfinished).isZero();
         assertThat(millis).hasSameSizeAs(tier.results);
         assertThat(millis[millis.length - 1]).isBetween(3.0, 15.0);
+    }
+
+    /** In a flood of feeds, a collector stops each indexer for about 15 ms in every 100. */
+    @Test
+    @KnownBug(id = "hang-2010", failsWith = "p99 with pauses")
+    void shortPausesOfEveryReplicaLeaveSearchesWithinTwiceTheirUsualTime() {
+        tier.indexers.keySet().forEach(name -> tier.slowness.put(name, 0.05));
+        tier.offer("shop", 200, Duration.ofSeconds(2));
+        tier.world.runFor(Duration.ofSeconds(3));
+        double usual = tier.p99(result -> true);
+        tier.results.clear();
+
+        int phaseMs = 0;
+        for (SimNode indexer : tier.indexers.values()) {
+            phaseMs = (phaseMs + 37) % 100;
+            for (int atMs = phaseMs; atMs < 2000; atMs += 100) {
+                tier.world.after(Duration.ofMillis(atMs), indexer::pause);
+                tier.world.after(Duration.ofMillis(atMs + 15), indexer::resume);
+            }
+        }
+        tier.offer("shop", 200, Duration.ofSeconds(2));
+        tier.world.runFor(Duration.ofSeconds(3));
+        assertThat(tier.p99(result -> true)).as("p99 with pauses").isLessThan(2 * usual);
     }
 
     @Test
