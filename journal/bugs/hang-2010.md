@@ -53,9 +53,17 @@ The best second fell from the first run on. Its other seconds at that load were 
 ## Open
 
 - **A steep first overload still has two seconds with almost no goodput.** The queue forms in the gateways' sockets and in the client, and the first refusals come after about 2 s.
-- **`search-overload.json`: a price takes 201 ms,** against 100. The probe's own search waits, since search workers fill every core, and the gateways' loops then wait for one. Acknowledgements have 30 to 60 ms at p99 in those seconds. This has no test.
-- **`flood-switch.json`: queries' p99 rises nine times,** from 7 to about 65 ms, against twice. Its other checks pass. In the flood the collector stopped the two indexers for 11 and 18% of the time, for 15 ms on average, and a copy is hedged only after 25.
-  So one pause is all that the check allows. The cores were also nine tenths full. Moving merges and the extra inverting to `SCHED_IDLE` in mid-run brought a second's p99 from 67 to 43 ms on average, but text then took 1.2 s in place of 0.7. It is not kept.
+- **`search-overload.json`: a price takes 201 ms,** against 100. The probe's own search waits, since search workers fill every core, and the gateways' loops then wait for one. This has no test.
+  With the search, merge and extra inverting threads moved to `SCHED_IDLE` by hand, prices took 49 ms and refusals 4, but goodput fell to 2,540, against 2,800. That is one run, and it is not kept: a busy neighbour could then starve searches.
+- **`flood-switch.json`: queries' p99 rises nine times,** from 7 to about 65 ms, against twice. Its other checks pass. Three things each take more than the 7 ms that the check allows:
+  waits for a core, since the flood fills nine tenths of them; the indexers' collector, which stopped them for 11 and 18% of the time, 15 ms at once, while a copy is hedged only after 25; and probably the 50 ms of backlog that pacing aims at, which gets wait behind.
+
+| That flood with no switch: a second's p99 on average, ms | As shipped | Merges and extra inverting at `SCHED_IDLE`, from mid-run |
+|---|---|---|
+| G1 | 67 | 43 |
+| ZGC | 66 | 43 |
+
+**It was a wrong guess that the collector is the main cause.** Without its pauses and with the idle class, gets were as slow as any search. Text then took 1.2 s or more in place of 0.7, so neither is kept.
 
 **Tests.** `TurnsTest.theBoundHoldsWhenTheOverloadedNodeIsSlow`, `ReadWindowTest`, `HttpApiTest.onlyAnExcessOfSearchesIsRefusedInTheClient`, `HttpApiTest.searchesThatStoodInLineAreNotSentOnceTheClusterRefuses` and `BenchNodeTest`.
 `StragglersTest.shortPausesOfEveryReplicaLeaveSearchesWithinTwiceTheirUsualTime` is expected to fail.
