@@ -19,4 +19,4 @@ A link that is cut soon after its peer was slow is left after up to 6 s, and not
 
 **Left.** While all replicas of a partition lag, each refuses a search once before one takes it. Searches with `max_staleness`, scrolls and points in time are not held.
 
-**Tests.** `OutageTrafficTest` counts a gateway's messages at two sizes. `PowerLossTest` counts the records that 3 and 12 indexers read. `DiskFolderTest.aCheckpointsFilesSurviveAPowerLoss`.
+**Tests.** `OutageTrafficTest` counts a gateway's messages at two sizes. Before, 200 waiting searches made 2,774 and 3,969, and slow indexers were sought by 3,954 detours in 20 s. It now allows 20 questions for each replica, and 120 detours. `PowerLossTest` counts the records that 3 and 12 indexers read. `DiskFolderTest.aCheckpointsFilesSurviveAPowerLoss`.
