@@ -1,9 +1,33 @@
-# hang-1615: a restarted writer gets its whole share while its code is cold
+# hang-1615: shards went to writers that were too cold to carry them
 
-**Open. Found by** a model, in the second run at full size. Four seconds after its start a writer got six shards, at about 10,000 writes a second in all. It answered no probe for 400 ms and lost them, and a write waited 3 s. It kept them when they came again 7 s later.
+**Fixed. Found by** a model, at full size. A restarted writer stalled on six shards, and a write waited 3 s. At a zone's return appends waited up to 7.9 s ([hang-2011](hang-2011.md)).
+After a power loss everywhere, a request to all shards passed after 56 to 106 s, and on one machine 4,096 shards changed their writer five times.
 
-**Cause.** The balancer gives a writer up to 32 shards at once, and [steps](hang-1610.md) begin only with a second fault. What stalled was not traced. Its process used about three cores meanwhile.
+**Causes,** from the status of each second of one run on many machines, where four writers shared four cores.
 
-**Not built.** One shard first, and the rest once that has taken writes for a while. It would spare five of the six, but not the first. It prolongs each step of a rolling restart, and changes the start of every simulated cluster.
+| What happened | Why |
+|---|---|
+| Returning writers got 8 or 9 shards each, 3 s after they joined, and stalled for seconds | The probation only asked that they answer at all, and the balancer moved up to 32 at once |
+| For 16 s those shards went from one cold writer to the next | A verdict of "down" deals to the writers with the fewest. A restart also cleared the limit that would have spared them |
+| After the power loss, one writer had all 256 shards for 5 s | The first to join adopts every orphan, and the balancer moves only shards that are open |
+| Then shards left some writer 50 times in 30 s, and one had 65 | All were cold, so each looked worse than another for 400 ms now and then |
+| Every writer and object log began its drill of a switch 2 s after its start | It costs 14 to 24 core-seconds, and a node that had no metadata yet could not see that it was needless |
 
-**Test.** `StarvedWritersTest.aRestartedWriterMeetsItsColdCodeWithOneShard` is expected to fail.
+**Wrong guess.** That one long stall loads the classes. On one machine the loop loaded about 130 of them, and was then simply too slow for 32 takeovers and their backlog.
+
+**Fix.** A writer is *cold* for 20 s after a restart.
+
+- The balancer's limit of 32 takeovers at once is now one, and one more for each four shards that the heir has open. It keeps no state.
+- A cold writer is not fit for more shards within 2.5 s of a late heartbeat or answer. It comes last as an heir, unless the others carry twice their share.
+- While over three quarters of the writers are cold, verdicts against them wait 2.5 s longer.
+- A writer that joins takes its part of the shards that have been passed on unopened. That replaces the balancer's moves after a full stop, each of which was a second takeover.
+- After a restart the drill waits 90 s.
+
+| Not built | Why |
+|---|---|
+| Keep orphans for their owners for a while | Where one writer returns alone, writes would wait for nothing |
+| `SlowStart`'s steps for every restart | A writer at its limit is green, so a rolling restart would go on before the shards are even |
+
+**Cost.** A returning writer has 85 shards after 4 s where it took 1, and on starved cores up to 20 s later still. A writer that freezes just after a full stop, or after a quick rolling restart, costs 2.5 s. A switch within 90 s of a restart meets cold code.
+
+**Tests.** In `StarvedWritersTest`: `aRestartedWriterMeetsItsColdCodeWithOneShard`, `writersThatReturnGetNoShardWhileTheyStall`, `theShardsOfAFailedWriterPassOverOneThatHasJustRestarted`, and the two named `afterAFullStop`. The drill's delay has none.

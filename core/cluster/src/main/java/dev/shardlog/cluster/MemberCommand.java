@@ -35,6 +35,7 @@ public sealed interface MemberCommand extends Command {
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());
                 Ownership.adoptOrphans(draft);
+                Ownership.shareUnopened(draft, member.name());
             } else if (member.role() == Role.INDEXER && known != null) {
                 CleanupHolds.restart(draft, member.name());
             }

@@ -1,6 +1,12 @@
 package dev.shardlog.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.log.Segment;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +19,39 @@ final class Ownership {
     /** A new run of a writer has no memory of its segments, so it takes over from its own last run. */
     static void restart(Draft draft, String writer) {
         draft.shards().replaceAll(shard -> shard.owner().equals(writer) ? shard.ownedBy(writer) : shard);
+    }
+
+    /**
+     * After a full stop the first writer to join adopts every shard, and would have to take them all over while it is cold. So each
+     * later one takes its part of those that have been passed on unopened. A shard's first heir is left to finish.
+     */
+    static void shareUnopened(Draft draft, String writer) {
+        if (draft.replaysOldLog() || !draft.settings.expected().containsKey(writer)) {
+            return;
+        }
+        Map<String, Integer> counts = new TreeMap<>();
+        Map<String, Deque<Integer>> unopened = new TreeMap<>();
+        for (Shard shard : draft.shards()) {
+            counts.merge(shard.owner(), 1, Integer::sum);
+            Segment open = shard.chain().open();
+            if (open != null && shard.chain().epoch() - open.id().epoch() > 1) {
+                unopened.computeIfAbsent(shard.owner(), _ -> new ArrayDeque<>()).add(shard.number());
+            }
+        }
+        int own = counts.getOrDefault(writer, 0);
+        unopened.remove(writer);
+        while (!unopened.isEmpty()) {
+            String giver = Collections.max(unopened.keySet(), Comparator.comparing(counts::get));
+            Deque<Integer> spare = requireNonNull(unopened.get(giver));
+            if (counts.merge(giver, -1, Integer::sum) < ++own) {
+                return;
+            }
+            // Takeovers begin with the lowest number.
+            draft.changeShard(spare.removeLast(), shard -> shard.ownedBy(writer));
+            if (spare.isEmpty()) {
+                unopened.remove(giver);
+            }
+        }
     }
 
     /**

@@ -100,6 +100,11 @@ public record Timings(double scale) {
         return millis(5000);
     }
 
+    /** How long a writer that has restarted counts as cold. */
+    public Duration coldRun() {
+        return millis(20_000);
+    }
+
     /** Between a Raft leader's heartbeats, and its resends. */
     public Duration raftHeartbeat() {
         return millis(100);

@@ -114,13 +114,15 @@ final class FailureDetector {
             return;
         }
         boolean widespread = isSilenceWidespread();
+        boolean areWritersCold = heartbeats.areNearlyAllWritersCold();
         for (Member member : feed.state().members().values()) {
             if (!member.up()) {
                 welcomeBack(member);
             } else if (isSilentFor(member, timings.overdueHeartbeat())) {
                 Watch watch = heartbeats.of(member);
                 long silenceNs = heartbeats.agreedSilenceNs(watch);
-                if (silenceNs > allowedSilenceNs(member, watch, widespread)) {
+                if (silenceNs
+                        > allowedSilenceNs(member, watch, widespread || (areWritersCold && isColdWriter(member)))) {
                     judge(member, Liveness.DOWN);
                 } else if (silenceNs > timings.overdueHeartbeat().toNanos()
                         && refusedRuns.getOrDefault(member.name(), 0L) != member.incarnation()
@@ -131,6 +133,10 @@ final class FailureDetector {
         }
     }
 
+    private boolean isColdWriter(Member member) {
+        return member.role() == Role.WRITER && heartbeats.isCold(member);
+    }
+
     private void welcomeBack(Member member) {
         if (member.liveness() == Liveness.DOWN
                 && heartbeats.of(member).condition() != null
@@ -139,8 +145,8 @@ final class FailureDetector {
         }
     }
 
-    private long allowedSilenceNs(Member member, Watch watch, boolean widespread) {
-        if (widespread) {
+    private long allowedSilenceNs(Member member, Watch watch, boolean hasLikelierCause) {
+        if (hasLikelierCause) {
             return timings.patientSilence().toNanos();
         }
         if (!hasSettled(member)) {

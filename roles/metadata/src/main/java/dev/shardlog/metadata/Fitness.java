@@ -60,6 +60,12 @@ final class Fitness {
     /** When each writer was last seen to have been silent for as long as a cut link. */
     private final Map<String, Long> stalledNs = new HashMap<>();
 
+    /** When each cold writer was last late with a heartbeat or an answer. */
+    private final Map<String, Long> lapsedNs = new HashMap<>();
+
+    /** While nearly all writers are cold, since when each has had shards that would otherwise leave it. */
+    private final Map<String, Long> reprievedNs = new HashMap<>();
+
     private boolean moving;
 
     Fitness(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
@@ -95,6 +101,7 @@ final class Fitness {
                     && !writer.undialable()
                     && !writer.secluded()
                     && writer.trusted()
+                    && !isWarmingUp(writer, writers.size())
                     && !writer.condition().reach().cannotAppend()
                     && missed.isEmpty();
             List<String> problems = new ArrayList<>();
@@ -110,6 +117,19 @@ final class Fitness {
             annotated.computeIfPresent(writer.name(), (name, said) -> said.with(figures, problems));
         }
         return annotated;
+    }
+
+    /** A cold writer that is late even with few shards would stall with more. One with more than its share may still give some up. */
+    private boolean isWarmingUp(Handover.Writer writer, int among) {
+        Long sinceNs = lapsedNs.get(writer.name());
+        List<Shard> shards = feed.state().shards();
+        return writer.cold()
+                && sinceNs != null
+                && !loop.hasBeenAwake(sinceNs, timings.patientSilence())
+                && shards.stream()
+                                .filter(shard -> shard.owner().equals(writer.name()))
+                                .count()
+                        <= Math.ceilDiv(shards.size(), among);
     }
 
     /**
@@ -181,7 +201,10 @@ final class Fitness {
         Handover handover = new Handover(outlook(), timings, writers, appends);
         Map<String, Laggards.Relief> lagging =
                 laggards.judge(writers, feed.state().backends().keySet(), dials::usualNs);
-        List<MemberCommand.Assign.Move> urgent = handover.moves(this::isStuck);
+        writers.stream()
+                .filter(writer -> writer.cold() && !writer.alert())
+                .forEach(writer -> lapsedNs.put(writer.name(), loop.awakeNs()));
+        List<MemberCommand.Assign.Move> urgent = withoutReprieved(handover.moves(this::isStuck));
         List<MemberCommand.Assign.Move> moves =
                 urgent.isEmpty() && !moving ? handover.relief(lagging, laggards::isSlow) : urgent;
         Map<String, Long> losses = moves.stream()
@@ -212,6 +235,25 @@ final class Fitness {
             moving = true;
             loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
         }
+    }
+
+    /** After a full stop every writer stalls now and then, and a shard that moves begins its takeover again on one as cold. */
+    private List<MemberCommand.Assign.Move> withoutReprieved(List<MemberCommand.Assign.Move> moves) {
+        if (moves.isEmpty() || !heartbeats.areNearlyAllWritersCold()) {
+            reprievedNs.clear();
+            return moves;
+        }
+        ClusterState state = feed.state();
+        Set<String> owners = moves.stream()
+                .map(move -> state.shard(move.shard()).owner())
+                .filter(owner -> !state.isHandingOver(owner))
+                .collect(Collectors.toSet());
+        reprievedNs.keySet().retainAll(owners);
+        owners.forEach(owner -> reprievedNs.putIfAbsent(owner, loop.awakeNs()));
+        owners.removeIf(owner -> loop.hasBeenAwake(reprievedNs.getOrDefault(owner, 0L), timings.patientSilence()));
+        return moves.stream()
+                .filter(move -> !owners.contains(state.shard(move.shard()).owner()))
+                .toList();
     }
 
     private void noteLagged(String writer) {
@@ -259,6 +301,7 @@ final class Fitness {
                         secluded.contains(writer.name()),
                         isBeating(writer) && dials.answers(writer),
                         health.trusts(writer.name()),
+                        heartbeats.isCold(writer),
                         limits.getOrDefault(writer.name(), Integer.MAX_VALUE)));
             }
         }

@@ -52,6 +52,7 @@ final class Handover {
      * @param secluded whether other writers cannot call it. Their own links may be at fault
      * @param alert whether it answers calls, and its condition is fresh
      * @param trusted whether it has had no fault lately
+     * @param cold whether it has just restarted
      * @param mostShards what its {@link SlowStart} allows it. It gets more only if no other writer can take them
      */
     record Writer(
@@ -61,6 +62,7 @@ final class Handover {
             boolean secluded,
             boolean alert,
             boolean trusted,
+            boolean cold,
             int mostShards) {
         boolean isLimited() {
             return mostShards < Integer.MAX_VALUE;
@@ -126,12 +128,12 @@ final class Handover {
         });
     }
 
-    /** Heirs for all shards of a dead writer, if any other writer is limited. */
+    /** Heirs for all shards of a dead writer, if any other writer is limited or cold. */
     List<Move> pastTheLimited(String dead) {
         List<Writer> others = writers.stream()
                 .filter(writer -> !writer.name().equals(dead) && !state.isHandingOver(writer.name()))
                 .toList();
-        return others.stream().noneMatch(Writer::isLimited)
+        return others.stream().noneMatch(writer -> writer.isLimited() || writer.cold())
                 ? List.of()
                 : deal(shard -> shard.owner().equals(dead)
                         ? others.stream().filter(heir -> heir.alert() && !heir.undialable())
@@ -156,6 +158,7 @@ final class Handover {
                         .filter(heir -> leaving.contains(shard.number())
                                 && heir.trusted()
                                 && !heir.isLimited()
+                                && !heir.cold()
                                 && !isSlow.test(heir.name())
                                 && !state.isHandingOver(heir.name())
                                 && heir.condition().ready()
@@ -167,12 +170,14 @@ final class Handover {
     private List<Move> deal(Function<Shard, Stream<Writer>> heirs) {
         Map<String, Integer> counts = new HashMap<>();
         state.shards().forEach(shard -> counts.merge(shard.owner(), 1, Integer::sum));
+        int burden = SlowStart.MOST_BURDEN * Math.ceilDiv(state.shards().size(), Math.max(1, writers.size()));
         List<Move> moves = new ArrayList<>();
         for (Shard shard : state.shards()) {
             heirs.apply(shard)
                     .min(Comparator.comparing((Writer heir) -> !heir.trusted())
                             .thenComparingLong(heir -> outlook.holdersMissed(shard, heir.name()))
                             .thenComparing(heir -> counts.getOrDefault(heir.name(), 0) >= heir.mostShards())
+                            .thenComparing(heir -> heir.cold() || counts.getOrDefault(heir.name(), 0) >= burden)
                             .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
                     .ifPresent(heir -> {
                         counts.merge(heir.name(), 1, Integer::sum);

@@ -1,6 +1,7 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.runtime.Address;
@@ -31,14 +32,18 @@ final class Heartbeats {
     /** What is known of one run of a node. */
     static final class Watch {
         private final long incarnation;
+        private final boolean isRestart;
+        private final long firstSeenNs;
         private long heardNs;
         private long upSinceNs;
         private long longestGapNs;
         private long longestGapAtNs;
         private @Nullable Condition condition;
 
-        private Watch(long incarnation, long nowNs) {
+        private Watch(long incarnation, boolean isRestart, long nowNs) {
             this.incarnation = incarnation;
+            this.isRestart = isRestart;
+            this.firstSeenNs = nowNs;
             this.heardNs = nowNs;
             this.upSinceNs = nowNs;
         }
@@ -84,13 +89,27 @@ final class Heartbeats {
     Watch of(Member member) {
         Watch watch = watches.get(member.name());
         if (watch == null || watch.incarnation != member.incarnation()) {
-            watch = new Watch(member.incarnation(), loop.awakeNs());
+            watch = new Watch(member.incarnation(), watch != null, loop.awakeNs());
             watches.put(member.name(), watch);
         }
         if (!member.up()) {
             watch.upSinceNs = loop.awakeNs();
         }
         return watch;
+    }
+
+    /** Whether a node has restarted so lately that it may still be loading and compiling code, and opening connections. */
+    boolean isCold(Member member) {
+        Watch watch = of(member);
+        return watch.isRestart
+                && !loop.hasBeenAwake(watch.firstSeenNs, loop.timings().coldRun());
+    }
+
+    /** That is so after a full stop. A writer that stalls then has no heir that would do better. */
+    boolean areNearlyAllWritersCold() {
+        List<Member> up =
+                feed.state().members(Role.WRITER).stream().filter(Member::up).toList();
+        return 4 * up.stream().filter(this::isCold).count() > 3L * up.size();
     }
 
     /** Returns the member whose present run sent it, if any. */

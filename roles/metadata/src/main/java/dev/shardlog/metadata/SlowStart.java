@@ -30,7 +30,7 @@ final class SlowStart {
     private static final Duration MEMORY = Duration.ofMinutes(5);
 
     /** The other writers are not made to carry more than this many times their share. */
-    private static final int MOST_BURDEN = 2;
+    static final int MOST_BURDEN = 2;
 
     private static final class Faults {
         Duration step = Duration.ZERO;

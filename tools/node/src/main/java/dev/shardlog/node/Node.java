@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
@@ -30,6 +31,7 @@ public final class Node implements AutoCloseable {
     private final Keyring keyring;
     private final Decorator decorator;
     private final DataFolder data;
+    private final boolean isRestart;
     private final Consumer<Throwable> onFatal;
     private final DiskMonitor diskMonitor = new DiskMonitor(System::nanoTime);
     private final List<EventLoop> loops = new ArrayList<>();
@@ -47,6 +49,7 @@ public final class Node implements AutoCloseable {
         // Until the cluster's settings are known.
         keyring.credentials().zone().compress(false, false);
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
+        this.isRestart = SeenVersion.read(data.top()).version() > 0;
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;
     }
 
@@ -152,6 +155,11 @@ public final class Node implements AutoCloseable {
 
     public DataFolder data() {
         return data;
+    }
+
+    /** Whether an earlier process has followed the cluster from this folder. */
+    public boolean isRestart() {
+        return isRestart;
     }
 
     DiskMonitor diskMonitor() {

@@ -173,7 +173,6 @@ class StarvedWritersTest {
     }
 
     @Test
-    @KnownBug(id = "hang-1615", failsWith = "shards that waited")
     void aRestartedWriterMeetsItsColdCodeWithOneShard() {
         start(1, 3);
         scene.cluster.node("writer-1").kill();
@@ -207,6 +206,89 @@ class StarvedWritersTest {
         assertThat(writes.longestWait(scene.clients.allShards()))
                 .as("the longest wait")
                 .isLessThan(ofMillis(250));
+    }
+
+    @Test
+    void afterAFullStopNoWriterHasToTakeOverAllShards() {
+        start(1, 6);
+        List<String> writers = scene.cluster.names(Role.WRITER);
+        List<String> brokers = scene.cluster.names(Role.BROKER);
+        writers.forEach(name -> scene.cluster.node(name).kill());
+        brokers.forEach(name -> scene.cluster.node(name).kill());
+        scene.runMillis(5000);
+        for (String writer : writers) {
+            scene.cluster.reboot(writer);
+            scene.runMillis(300);
+        }
+        assertThat(writers).allSatisfy(writer -> assertThat(held(writer)).isEqualTo(SHARE));
+
+        int before = takeovers();
+        brokers.forEach(scene.cluster::reboot);
+        scene.cluster.awaitGreen();
+        assertThat(takeovers()).as("takeovers once the brokers are back").isEqualTo(before);
+    }
+
+    @Test
+    void writersThatReturnGetNoShardWhileTheyStall() {
+        start(1, 6);
+        List<String> away = List.of("writer-1", "writer-2");
+        restart(away);
+        writes.forgetWaits();
+        stallNowAndThen(away, 300, 12_000);
+        assertThat(away).allMatch(name -> held(name) == 0);
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(ofMillis(100));
+
+        scene.cluster.awaitGreen();
+        assertThat(away).allMatch(name -> held(name) == SHARE);
+    }
+
+    @Test
+    void theShardsOfAFailedWriterPassOverOneThatHasJustRestarted() {
+        start(1, 6);
+        restart(List.of("writer-1"));
+        scene.until("its first shard", () -> held("writer-1") > 0);
+        scene.cluster.node("writer-2").kill();
+        scene.until("the other's shards to leave", () -> held("writer-2") == 0);
+        assertThat(held("writer-1")).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterAFullStopWritersKeepTheirShardsThroughStalls(boolean isWhole) {
+        start(1, 6);
+        List<String> writers = scene.cluster.names(Role.WRITER);
+        writers.forEach(scene.cluster::reboot);
+        scene.cluster.awaitGreen();
+        scene.runMillis(6000);
+        int before = takeovers();
+        Wires.Rule stall = scene.world
+                .wires()
+                .hold(message -> isWhole ? message.from().equals("writer-1") : isCallTo("writer-1", message));
+        scene.runMillis(STALL.toMillis());
+        stall.lift();
+        scene.runMillis(500);
+        assertThat(takeovers()).isEqualTo(before);
+
+        scene.world.wires().drop(message -> isCallTo("writer-1", message));
+        scene.runMillis(3500);
+        assertThat(held("writer-1"))
+                .as("once it has been out of reach for long")
+                .isZero();
+    }
+
+    private void restart(List<String> writers) {
+        writers.forEach(name -> scene.cluster.node(name).kill());
+        scene.until("their shards to leave", () -> writers.stream().allMatch(name -> held(name) == 0));
+        scene.runMillis(1000);
+        writers.forEach(scene.cluster::reboot);
+    }
+
+    private void stallNowAndThen(List<String> writers, int stallMillis, int forMillis) {
+        for (int at = 0; at < forMillis; at += 1500) {
+            writers.forEach(name ->
+                    scene.cluster.node(name).cpu().occupy(ofMillis(stallMillis).toNanos()));
+            scene.runMillis(1500);
+        }
     }
 
     private void delayAppends(Predicate<String> ofWriters) {

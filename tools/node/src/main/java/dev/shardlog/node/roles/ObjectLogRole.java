@@ -91,6 +91,6 @@ final class ObjectLogRole {
             BucketFollower.start(node, host, checked, node::startOver);
             return service;
         });
-        SwitchDrill.start(Role.OBJECT_LOG, host::isOnObjects);
+        SwitchDrill.start(Role.OBJECT_LOG, node.isRestart(), host::isOnObjects);
     }
 }

@@ -32,6 +32,6 @@ final class WriterRole {
                 .countedIn(heap));
         // The code of real writes would wait for the compiler behind that of the made-up searches.
         warmUp.finish(writer::hasBeenWrittenTo, () -> false);
-        SwitchDrill.start(Role.WRITER, host::isOnObjects);
+        SwitchDrill.start(Role.WRITER, node.isRestart(), host::isOnObjects);
     }
 }

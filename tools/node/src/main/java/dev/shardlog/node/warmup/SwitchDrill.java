@@ -32,6 +32,9 @@ public final class SwitchDrill {
     /** By then the node has joined, and knows whether it needs a drill. */
     private static final Duration DELAY = Duration.ofSeconds(2);
 
+    /** A node that returns has real work at once, on cold code, and needs its cores and its compiler for that first. */
+    private static final Duration DELAY_AFTER_RESTART = Duration.ofSeconds(90);
+
     private static final Duration LONGEST_STEP = Duration.ofMinutes(1);
     private static final Duration LOOK_GAP = Duration.ofMillis(50);
 
@@ -51,11 +54,11 @@ public final class SwitchDrill {
      *
      * @param isOnObjects ends it, since real writes then do its work. Other threads ask it
      */
-    public static void start(Role role, BooleanSupplier isOnObjects) {
+    public static void start(Role role, boolean isRestart, BooleanSupplier isOnObjects) {
         if (WarmUp.goesOn()) {
             Thread.ofPlatform().name("warm-up-drill").daemon().start(() -> {
                 try {
-                    Thread.sleep(DELAY);
+                    Thread.sleep(isRestart ? DELAY_AFTER_RESTART : DELAY);
                     if (!isOnObjects.getAsBoolean()) {
                         int pages = new SwitchDrill(isOnObjects).play(role, SWITCHES, ENTRIES_BETWEEN);
                         LOG.debug("the warm-up has played its switches, and read {} pages", pages);
