@@ -10,4 +10,7 @@
 The second was first blamed on the bucket's slowest puts. But waits of 400 to 510 ms come with each window when every put takes 80 ms and there has been no overload, and none passes 260 ms when work is free.
 [Pacing the windows](../write-tail.md#on-objects) fixed it: the longest wait fell from 490 to 216 ms before an overload, and from 525 to 230 after one. For the first, brokers would have to skip queued appends that a cut has made needless, or a new segment would have to take over the old one's blocks.
 
+Neither is simple. The queue stands in the brokers' inboxes, since a link's window is 16 MB, so word of the cut arrives behind it. A window that follows the wait would keep the queue in the writer, where it can be dropped, but would throttle brokers whose syncs are slow.
+Putting the cut off while appends queue would pass the test and only move the dip. So nothing was changed.
+
 The first is expected to fail. The looser forms stay beside them, to catch anything worse.

@@ -1,6 +1,6 @@
 # hang-1612: shards leave a sound store that is cold or starved
 
-**Open in part. Found by** a model, in [the run at full size](../where-the-time-goes.md), where shards changed their backend 1,448 times with no order.
+**Fixed, with a rest. Found by** a model, in [the run at full size](../where-the-time-goes.md), where shards changed their backend 1,448 times with no order.
 
 Each verdict was true of the writes: one had waited 0.8 s, and brokers answered 25 times as quickly. The services' own timings show three causes.
 
@@ -14,7 +14,12 @@ Each verdict was true of the writes: one had waited 0.8 s, and brokers answered 
 
 **Fixed: the second.** Writers [leave a late service](../late-services.md) for a quick one before they would leave the store. `LateServiceTest` shows it.
 
-**Open.** A target that has confirmed nothing after 0.8 s still gets its shards, since the guard learns of a dead one only from them. And services that all first stall for over half a second look like a dead store, which must be left before a write has waited 1 s.
-The shards return after 5 s, and no write fails. Only earlier stalls earn more patience. A fix for the first would make the lead-in's silence evidence for the guard, and most tests of a dead target would have to change with it.
+**Fixed: a silent target.** One that had confirmed nothing after 0.8 s still got its shards. It now counts as slow, so the lead-in goes on for up to 4 s. A target that dies just after its preflight is therefore rolled back 3.2 s later.
 
-**Tests.** `LeadInTest.noShardMovesToATargetOnlyToLeaveItWhileItWarmsUp`. `norToOneThatIsSilentWhileItWarmsUp` is expected to fail.
+**Fixed: a stall that both backends share,** as on one machine's disk. A backend that confirmed nothing for 550 ms was left for any other that answered knocks, and knocks touch no disk.
+If it still answers knocks itself, it is now left only once a trial append on the other has taken under half as long. That replaces the rule that a silent backend needs no comparison. The trial begins at 275 ms, so a dead one is left as soon as before, unless the trial is unlucky.
+It costs a PUT for each writer and stall, and a stall of over 2 s still moves shards.
+
+**Open.** A store that alone stalls for over half a second looks like a dead one, which must be left before a write has waited 1 s. No rule can have both. The shards return after 5 s, and no write fails.
+
+**Tests.** `LeadInTest.noShardMovesToATargetOnlyToLeaveItWhileItWarmsUp` and `norToOneThatIsSilentWhileItWarmsUp`, and `FallbackTest.aStallThatBothBackendsShareMovesNoShard`.

@@ -131,7 +131,7 @@ final class Guard {
             }
             return worst(List.of(
                     doubt.silentMicros() > 0
-                            ? compare(doubt.silentMicros() / MARGIN, plan.to() + " stopped answering")
+                            ? compare(doubt.silentMicros() / MARGIN, plan.to() + " stopped answering in time")
                             : Finding.UNSETTLED,
                     doubt.vainMicros() > 0
                             ? compare(doubt.vainMicros() / MARGIN, plan.to() + " passes probes, and takes no writes")

@@ -15,7 +15,8 @@ import dev.shardlog.runtime.Loop;
  *
  * <p>A <em>round</em> ends when all that was sent before it began is confirmed. The path is warm once a few rounds in a row
  * are quick. A slow store or full cores never show that, so a lead-in is cut short after a while, or after twice that if it has
- * met a cold round. It goes on longer only while its rounds are so long that the shard would move only to fall back.
+ * met a cold round. It goes on longer only while its rounds are so long that the shard would move only to fall back. A target
+ * that stays so slow, or silent, is tried in the end, since a guard learns of that only from writes.
  */
 public final class LeadIn implements Loglet.Listener {
     private static final int ROUNDS = 4;
@@ -58,10 +59,9 @@ public final class LeadIn implements Loglet.Listener {
         }
     }
 
-    /** A target that confirms nothing is tried all the same, since only writes can show that it is dead. */
     private void cutShort() {
         isOverdue = true;
-        if (rounds == 0 || !(wasSlow || isRoundSlow())) {
+        if (!wasSlow && !isRoundSlow()) {
             end();
         }
     }

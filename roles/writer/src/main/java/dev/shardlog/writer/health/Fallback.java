@@ -31,6 +31,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -92,7 +93,7 @@ public final class Fallback {
     /** Since the latest order to each backend. */
     private final Map<String, Stays> stays = new HashMap<>();
 
-    /** By backend on brokers. They run only while another backend keeps shards waiting. */
+    /** By backend. They run only while another backend keeps shards waiting. */
     private final Map<String, SourceTrials> refugeTrials = new HashMap<>();
 
     private List<Plan> plansSeen = List.of();
@@ -243,6 +244,8 @@ public final class Fallback {
                 .filter(backend -> ExpiringBuckets.includes(metadata.state(), backend))
                 .forEach(backend -> suspect(backend, "has a lifecycle rule"));
         Map<String, LongSummaryStatistics> waitsNs = new HashMap<>();
+        Set<String> progressing = new TreeSet<>();
+        Set<String> overdue = new HashSet<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();
             String awaited = "";
@@ -252,29 +255,34 @@ public final class Fallback {
                 awaited = metadata.state().shard(shard.number).target();
             }
             if (shard.progress.sample(log, awaited) && log != null) {
-                progressed(log.segment().backend());
+                contacts.progressed(log.segment().backend());
+                progressing.add(log.segment().backend());
             }
             if (!awaited.isEmpty()) {
                 shard.meter.held(shard.progress.held());
                 boolean queued = log == null || log.current().isQueued();
                 judge(awaited, shard.progress, queued);
+                if (!queued && shard.progress.oldestWait().compareTo(timings.backendSilence()) >= 0) {
+                    overdue.add(awaited);
+                }
                 if (!queued && health.trusts(awaited)) {
                     waitsNs.computeIfAbsent(awaited, first -> new LongSummaryStatistics())
                             .accept(shard.progress.oldestWait().toNanos());
                 }
             }
         }
+        progressing.forEach(backend -> progressed(backend, overdue.contains(backend)));
         waitsNs.forEach((backend, waits) -> {
             long usualNs = usualWaitsNs.getOrDefault(backend, 0L);
             usualWaitsNs.put(backend, usualNs + ((long) waits.getAverage() - usualNs) / MEMORY_TICKS);
         });
     }
 
-    private void progressed(String backend) {
-        contacts.progressed(backend);
+    /** A stall ends with all that it held. A backend whose answers leave writes overdue is no better than a silent one, if they have no other. */
+    private void progressed(String backend, boolean keepsWritesOverdue) {
         if (health.trusts(backend)) {
             staysOn(backend).confirmed();
-        } else {
+        } else if (!keepsWritesOverdue || hasFallback(backend)) {
             suspicionOf(backend).answered();
         }
     }
@@ -302,18 +310,24 @@ public final class Fallback {
         }
         boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
         Duration half = limit.dividedBy(2);
-        // A backend that confirms nothing is left without a comparison.
-        if (!queued
-                && health.trusts(backend)
-                && progress.oldestWait().compareTo(half) >= 0
-                && stalled.compareTo(half) < 0) {
-            refuges(backend, Standing.TRUSTED).flatMap(this::trialsOn).forEach(SourceTrials::tryIfDue);
+        boolean answersKnocks = contacts.reaches(backend);
+        if (health.trusts(backend) && progress.oldestWait().compareTo(half) >= 0) {
+            boolean isSilent = stalled.compareTo(half) >= 0;
+            refuges(backend, isSilent ? Standing.PROBATION : Standing.TRUSTED)
+                    .filter(refuge -> isSilent ? answersKnocks : !queued && refuge.servedBy() == Role.BROKER)
+                    .forEach(refuge -> trialsOn(refuge).tryIfDue());
         }
         boolean isDead = isLate
                 ? stalled.compareTo(limit) >= 0
-                : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
-                        && !contacts.reaches(backend);
-        if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
+                : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0 && !answersKnocks;
+        // Servers that run and confirm nothing may wait for disks that the refuge shares, so that must show that it
+        // does not.
+        if (stalled.compareTo(timings.backendSilence()) >= 0
+                || (isDead
+                        && refuges(backend, Standing.PROBATION)
+                                .anyMatch(refuge -> !answersKnocks
+                                        || !health.trusts(backend)
+                                        || trialsOn(refuge).hasOutrun(stalled)))) {
             // The wait counts towards a guard's verdict. The gap is left over for the round of appends that ends a mere
             // stall.
             suspect(
@@ -329,18 +343,19 @@ public final class Fallback {
         }
     }
 
+    /** A backend that is merely slow is compared only with brokers: a trial there is quick, and costs nothing. */
     private boolean doesBetter(BackendSpec refuge, Duration wait) {
-        return trialsOn(refuge)
-                .allMatch(trials ->
-                        trials.slowestWarm().multipliedBy(OBJECT_WAIT_FACTOR).compareTo(wait) <= 0);
+        return refuge.servedBy() != Role.BROKER
+                || trialsOn(refuge)
+                                .slowestWarm()
+                                .multipliedBy(OBJECT_WAIT_FACTOR)
+                                .compareTo(wait)
+                        <= 0;
     }
 
-    /** Only brokers are tried: a trial there is quick, and costs nothing. */
-    private Stream<SourceTrials> trialsOn(BackendSpec refuge) {
-        return refuge.servedBy() == Role.BROKER
-                ? Stream.of(refugeTrials.computeIfAbsent(
-                        refuge.name(), name -> new SourceTrials(loop, () -> probe(name, timings.slowAppend()))))
-                : Stream.empty();
+    private SourceTrials trialsOn(BackendSpec refuge) {
+        return refugeTrials.computeIfAbsent(
+                refuge.name(), name -> new SourceTrials(loop, () -> probe(name, timings.slowAppend())));
     }
 
     /**
@@ -373,10 +388,12 @@ public final class Fallback {
 
     /** The allowance for hiccups, unless shards have nowhere else to go, so that writes would pay for it. */
     private Duration patienceWith(String backend) {
+        return hasFallback(backend) ? allowanceFor(backend) : Duration.ZERO;
+    }
+
+    private boolean hasFallback(String from) {
         return metadata.state().backends().values().stream()
-                        .anyMatch(other -> !other.name().equals(backend) && mayFallBackTo(other))
-                ? allowanceFor(backend)
-                : Duration.ZERO;
+                .anyMatch(other -> !other.name().equals(from) && mayFallBackTo(other));
     }
 
     private boolean hasRefuge(String from, Standing worst) {

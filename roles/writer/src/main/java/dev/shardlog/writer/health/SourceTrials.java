@@ -40,6 +40,7 @@ final class SourceTrials {
         if (isProbing || (probeEndedNs.isPresent() && !loop.hasBeenAwake(probeEndedNs.getAsLong(), gap))) {
             return;
         }
+        forgetOld();
         isProbing = true;
         Duration lost = underWay();
         beganNs = OptionalLong.of(beganNs.orElse(loop.awakeNs()));
@@ -56,10 +57,7 @@ final class SourceTrials {
 
     /** Of the trials that have lately ended, and of the one under way. Empty if it is too early to say. Call it once a tick. */
     Optional<Duration> slowest() {
-        trials.removeIf(trial -> loop.hasBeenAwake(trial.endedNs(), MEMORY));
-        if (!isProbing && probeEndedNs.isPresent() && loop.hasBeenAwake(probeEndedNs.getAsLong(), MEMORY)) {
-            beganNs = OptionalLong.empty();
-        }
+        forgetOld();
         return trials.isEmpty() && underWay().compareTo(loop.timings().backendSilence()) < 0
                 ? Optional.empty()
                 : Stream.concat(trials.stream().map(Trial::took), Stream.of(underWay()))
@@ -77,8 +75,23 @@ final class SourceTrials {
                 .orElse(underWay());
     }
 
+    /** Whether a trial has ended within this wait of another backend's, and took under half as long. */
+    boolean hasOutrun(Duration wait) {
+        Trial last = trials.peekLast();
+        return last != null
+                && !loop.hasBeenAwake(last.endedNs(), wait)
+                && last.took().multipliedBy(2).compareTo(wait) < 0;
+    }
+
     private Duration underWay() {
         return beganNs.isEmpty() ? Duration.ZERO : Duration.ofNanos(loop.awakeNs() - beganNs.getAsLong());
+    }
+
+    private void forgetOld() {
+        trials.removeIf(trial -> loop.hasBeenAwake(trial.endedNs(), MEMORY));
+        if (!isProbing && probeEndedNs.isPresent() && loop.hasBeenAwake(probeEndedNs.getAsLong(), MEMORY)) {
+            beganNs = OptionalLong.empty();
+        }
     }
 
     private void probeEnded() {

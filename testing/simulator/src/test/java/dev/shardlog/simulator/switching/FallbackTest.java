@@ -142,6 +142,28 @@ class FallbackTest {
         assertThat(scene.verify()).isPositive();
     }
 
+    /** Knocks touch no disk, so both backends seem to run. */
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aStallThatBothBackendsShareMovesNoShard(String backend) {
+        Scene scene = new Scene(4, backend);
+        scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        scene.clients.pipeline(Duration.ofMillis(20), ProducerOptions.DEFAULT);
+        scene.runMillis(6000);
+        for (int stallMillis : List.of(700, 1100, 1500)) {
+            var store = scene.cluster.bucket().hold(call -> true);
+            Wires.Rule disks = scene.world.wires().hold(message -> message.request() instanceof AppendBlocks);
+            scene.runMillis(stallMillis);
+            disks.lift();
+            store.lift();
+            scene.runMillis(3000);
+        }
+        assertThat(scene.cluster.names(Role.WRITER))
+                .allSatisfy(writer ->
+                        assertThat(scene.cluster.condition(writer).figures()).containsEntry("fallbacks", 0L));
+        assertThat(scene.verify()).isPositive();
+    }
+
     @Test
     void aBackendThatComesAndGoesIsLeftOnce() {
         Scene scene = new Scene(1, OBJECTS);

@@ -12,7 +12,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SteadyWrites;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -116,7 +115,6 @@ class GuardTest {
 
     /** Writes wait for this rollback too, and every one of them has been slow from the start. */
     @Test
-    @KnownBug(id = "hang-1110", failsWith = "the plan after 3.3 s of slow puts")
     void aSlowTargetThatShardsCannotLeaveIsRolledBackAsSoonAsADeadOne() {
         scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
         switchUnderLoad();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SteadyWrites;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -69,7 +68,6 @@ class LeadInTest {
     }
 
     @Test
-    @KnownBug(id = "hang-1612", failsWith = "fallbacks")
     void norToOneThatIsSilentWhileItWarmsUp() {
         var _ = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(20));
         var cold = scene.cluster.bucket().hold(call -> call.verb() == SimBucket.Verb.PUT);
