@@ -15,9 +15,9 @@ After a power loss everywhere, a request to all shards passed after 56 to 106 s,
 
 **Wrong guess.** That one long stall loads the classes. On one machine the loop loaded about 130 of them, and was then simply too slow for 32 takeovers and their backlog.
 
-**Fix.** A writer is *cold* for 20 s after a restart.
+**Fix.** A writer is *cold* for 20 s after it has restarted or been added.
 
-- The balancer's limit of 32 takeovers at once is now one, and one more for each four shards that the heir has open. It keeps no state.
+- For a minute, its limit of 32 takeovers at once is one, and one more for each four shards that it has open. Applied to every writer, that only slowed the start of new clusters.
 - A cold writer is not fit for more shards within 2.5 s of a late heartbeat or answer. It comes last as an heir, unless the others carry twice their share.
 - While over three quarters of the writers are cold, verdicts against them wait 2.5 s longer.
 - A writer that joins takes its part of the shards that have been passed on unopened. That replaces the balancer's moves after a full stop, each of which was a second takeover.

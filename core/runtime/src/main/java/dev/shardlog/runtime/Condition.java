@@ -92,6 +92,9 @@ public record Condition(
     /** It adds this while a writer that has lost its shards again and again may have only so many. */
     public static final String MOST_SHARDS = "most_shards";
 
+    /** It adds this for a writer that has started lately, and should take over few shards at a time. */
+    public static final String NEWCOMER = "newcomer";
+
     /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
     public static final String TABLES_FULL = "producer_tables_full";
 

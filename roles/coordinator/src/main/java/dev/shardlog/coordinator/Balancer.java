@@ -31,7 +31,7 @@ final class Balancer {
     /** Writes wait while their shard is taken over, and a writer's takeovers share its loop. */
     private static final int TAKEOVERS_AT_ONCE = 32;
 
-    /** A writer with few shards may have cold code. It takes over one at a time, and one more for each so many that it has open. */
+    /** A {@link Condition#NEWCOMER} has cold code. It takes over one at a time, and one more for each so many that it has open. */
     private static final int OPEN_PER_TAKEOVER = 4;
 
     /** One writer's shards, as the plan so far leaves them. */
@@ -85,7 +85,7 @@ final class Balancer {
                 writer -> figure(conditions, writer, Condition.FIT, 0) == 1,
                 new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)
                         ::isQuick);
-        List<MemberCommand.Assign.Move> due = paced(state, moves);
+        List<MemberCommand.Assign.Move> due = paced(state, conditions, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
     }
 
@@ -94,7 +94,7 @@ final class Balancer {
     }
 
     /** A shard that has never been written to has nothing to take over, and does not count. */
-    private static List<MemberCommand.Assign.Move> paced(ClusterState state, List<MemberCommand.Assign.Move> moves) {
+    private static List<MemberCommand.Assign.Move> paced(ClusterState state, Map<String, Condition> conditions, List<MemberCommand.Assign.Move> moves) {
         Map<String, Integer> takeovers = new HashMap<>();
         Map<String, Integer> open = new HashMap<>();
         state.shards().stream()
@@ -102,7 +102,7 @@ final class Balancer {
                 .forEach(shard -> (shard.isOpen() ? open : takeovers).merge(shard.owner(), 1, Integer::sum));
         List<MemberCommand.Assign.Move> due = new ArrayList<>();
         for (MemberCommand.Assign.Move move : moves) {
-            int atOnce = Math.min(TAKEOVERS_AT_ONCE, 1 + open.getOrDefault(move.to(), 0) / OPEN_PER_TAKEOVER);
+            int atOnce = figure(conditions, move.to(), Condition.NEWCOMER, 0) == 0 ? TAKEOVERS_AT_ONCE : Math.min(TAKEOVERS_AT_ONCE, 1 + open.getOrDefault(move.to(), 0) / OPEN_PER_TAKEOVER);
             if (state.shard(move.shard()).chain().open() == null
                     || takeovers.merge(move.to(), 1, Integer::sum) <= atOnce) {
                 due.add(move);

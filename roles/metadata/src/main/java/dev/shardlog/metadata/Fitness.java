@@ -1,5 +1,7 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
@@ -113,6 +115,9 @@ final class Fitness {
             Map<String, Long> figures = new TreeMap<>(Map.of(Condition.FIT, fit ? 1L : 0L));
             if (fit && writer.isLimited()) {
                 figures.put(Condition.MOST_SHARDS, (long) writer.mostShards());
+            }
+            if (heartbeats.isNewcomer(requireNonNull(feed.state().members().get(writer.name())))) {
+                figures.put(Condition.NEWCOMER, 1L);
             }
             annotated.computeIfPresent(writer.name(), (name, said) -> said.with(figures, problems));
         }

@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,7 +33,9 @@ final class Heartbeats {
     /** What is known of one run of a node. */
     static final class Watch {
         private final long incarnation;
-        private final boolean isRestart;
+        /** Whether it has restarted or been added, and so did not start along with the cluster. */
+        private final boolean isLate;
+
         private final long firstSeenNs;
         private long heardNs;
         private long upSinceNs;
@@ -40,9 +43,9 @@ final class Heartbeats {
         private long longestGapAtNs;
         private @Nullable Condition condition;
 
-        private Watch(long incarnation, boolean isRestart, long nowNs) {
+        private Watch(long incarnation, boolean isLate, long nowNs) {
             this.incarnation = incarnation;
-            this.isRestart = isRestart;
+            this.isLate = isLate;
             this.firstSeenNs = nowNs;
             this.heardNs = nowNs;
             this.upSinceNs = nowNs;
@@ -69,7 +72,10 @@ final class Heartbeats {
         }
     }
 
+    private static final int NEWCOMER_FACTOR = 3;
+
     private final Loop loop;
+    private final long beganNs;
     private final Network network;
     private final Feed feed;
     private final List<Address> others;
@@ -81,6 +87,7 @@ final class Heartbeats {
 
     Heartbeats(Loop loop, Network network, Feed feed, List<Address> others) {
         this.loop = loop;
+        this.beganNs = loop.awakeNs();
         this.network = network;
         this.feed = feed;
         this.others = others;
@@ -89,7 +96,7 @@ final class Heartbeats {
     Watch of(Member member) {
         Watch watch = watches.get(member.name());
         if (watch == null || watch.incarnation != member.incarnation()) {
-            watch = new Watch(member.incarnation(), watch != null, loop.awakeNs());
+            watch = new Watch(member.incarnation(), watch != null || loop.hasBeenAwake(beganNs, loop.timings().coldRun()), loop.awakeNs());
             watches.put(member.name(), watch);
         }
         if (!member.up()) {
@@ -98,11 +105,19 @@ final class Heartbeats {
         return watch;
     }
 
-    /** Whether a node has restarted so lately that it may still be loading and compiling code, and opening connections. */
+    /** Whether a node has restarted or been added so lately that it may still be loading and compiling code, and opening connections. */
     boolean isCold(Member member) {
+        return hasComeWithin(member, loop.timings().coldRun());
+    }
+
+    /** It may get its first shards only once it no longer counts as cold, so this lasts longer. */
+    boolean isNewcomer(Member member) {
+        return hasComeWithin(member, loop.timings().coldRun().multipliedBy(NEWCOMER_FACTOR));
+    }
+
+    private boolean hasComeWithin(Member member, Duration period) {
         Watch watch = of(member);
-        return watch.isRestart
-                && !loop.hasBeenAwake(watch.firstSeenNs, loop.timings().coldRun());
+        return watch.isLate && !loop.hasBeenAwake(watch.firstSeenNs, period);
     }
 
     /** That is so after a full stop. A writer that stalls then has no heir that would do better. */
