@@ -94,7 +94,8 @@ final class Balancer {
     }
 
     /** A shard that has never been written to has nothing to take over, and does not count. */
-    private static List<MemberCommand.Assign.Move> paced(ClusterState state, Map<String, Condition> conditions, List<MemberCommand.Assign.Move> moves) {
+    private static List<MemberCommand.Assign.Move> paced(
+            ClusterState state, Map<String, Condition> conditions, List<MemberCommand.Assign.Move> moves) {
         Map<String, Integer> takeovers = new HashMap<>();
         Map<String, Integer> open = new HashMap<>();
         state.shards().stream()
@@ -102,7 +103,9 @@ final class Balancer {
                 .forEach(shard -> (shard.isOpen() ? open : takeovers).merge(shard.owner(), 1, Integer::sum));
         List<MemberCommand.Assign.Move> due = new ArrayList<>();
         for (MemberCommand.Assign.Move move : moves) {
-            int atOnce = figure(conditions, move.to(), Condition.NEWCOMER, 0) == 0 ? TAKEOVERS_AT_ONCE : Math.min(TAKEOVERS_AT_ONCE, 1 + open.getOrDefault(move.to(), 0) / OPEN_PER_TAKEOVER);
+            int atOnce = figure(conditions, move.to(), Condition.NEWCOMER, 0) == 0
+                    ? TAKEOVERS_AT_ONCE
+                    : Math.min(TAKEOVERS_AT_ONCE, 1 + open.getOrDefault(move.to(), 0) / OPEN_PER_TAKEOVER);
             if (state.shard(move.shard()).chain().open() == null
                     || takeovers.merge(move.to(), 1, Integer::sum) <= atOnce) {
                 due.add(move);

@@ -96,7 +96,10 @@ final class Heartbeats {
     Watch of(Member member) {
         Watch watch = watches.get(member.name());
         if (watch == null || watch.incarnation != member.incarnation()) {
-            watch = new Watch(member.incarnation(), watch != null || loop.hasBeenAwake(beganNs, loop.timings().coldRun()), loop.awakeNs());
+            watch = new Watch(
+                    member.incarnation(),
+                    watch != null || loop.hasBeenAwake(beganNs, loop.timings().coldRun()),
+                    loop.awakeNs());
             watches.put(member.name(), watch);
         }
         if (!member.up()) {

@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
@@ -28,6 +29,9 @@ public final class Linker {
     /** What is in a commit that has not ended. */
     private final Set<SegmentId> linking = new HashSet<>();
 
+    /** The links that have been in any commit. */
+    private final Set<SegmentId> offered = new HashSet<>();
+
     private final Set<SegmentId> recording = new HashSet<>();
     /** The newest commit, while the next has to wait for it. */
     private ChainCommand.@Nullable Extend awaited;
@@ -51,12 +55,16 @@ public final class Linker {
         }
         List<Link> links = new ArrayList<>();
         List<SegmentId> checkpointed = new ArrayList<>();
+        Set<SegmentId> proposed = new HashSet<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
             if (log != null) {
-                Optional.ofNullable(log.proposal())
-                        .filter(link -> linking.add(link.next().id()))
-                        .ifPresent(links::add);
+                Link link = log.proposal();
+                if (link != null
+                        && proposed.add(link.next().id())
+                        && linking.add(link.next().id())) {
+                    links.add(link);
+                }
                 Optional.ofNullable(log.newCheckpoint()).filter(recording::add).ifPresent(checkpointed::add);
             }
         }
@@ -67,8 +75,15 @@ public final class Linker {
         awaited = extend;
         // Links gather while a commit is under way, but one that is slow must not hold up those behind it.
         loop.schedule(loop.timings().metadataHedge(), () -> stopAwaiting(extend));
+        // The leader drops a command that its sender has given up, so a slow link would be overtaken again and again.
+        // One commit therefore stays awaited for as long as a seal, beside the quick repeats.
+        Duration usual = loop.timings().metadataCall();
+        boolean isFirst = offered.addAll(proposed);
+        offered.retainAll(proposed);
         loop.when(
-                metadata.commit(extend),
+                isFirst
+                        ? loop.within(usual, "a link", metadata.commit(extend, Loglet.SEAL_TIMEOUT))
+                        : metadata.commit(extend),
                 state -> ended(extend),
                 unknown -> loop.schedule(RETRY_PAUSE, () -> ended(extend)));
     }

@@ -5,6 +5,8 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
@@ -133,6 +135,24 @@ class TakeoverTest {
         roll.lift();
         at.resumeAll();
         assertThat(scene.verify()).isEqualTo(3);
+    }
+
+    @Test
+    void aHeldLinkCommitsThoughItsWritersOtherCommandsOvertakeIt() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.call(0).await();
+        Segment first = scene.open(0);
+        Metadata owners = scene.cluster.process(scene.owner(0)).metadata();
+        scene.cluster.node(scene.owner(0)).every(Duration.ofMillis(200), () -> {
+            var _ = owners.commit(new ChainCommand.Trim(List.of(), Long.MAX_VALUE));
+        });
+        scene.world
+                .wires()
+                .setExtraDelay(
+                        message -> !message.answer() && Nemesis.isLink(message.request()) ? HOLD : Duration.ZERO);
+        scene.order(OBJECTS);
+        scene.runMillis(8000);
+        assertThat(scene.open(0).id()).isNotEqualTo(first.id());
     }
 
     /** A shard whose owner is paused, and whose heir has announced a segment while its seal is held. Its link is held for good. */
