@@ -26,6 +26,11 @@ public interface LogOwner {
     /** Whether there is memory to send a checkpoint of this size with a batch. If so, it is sent. */
     boolean mayCheckpoint(int bytes);
 
+    /** Whether enough of these servers still run, as far as is known. */
+    default boolean isRunning(Destination place) {
+        return true;
+    }
+
     /** The cluster's time. */
     long nowMicros();
 

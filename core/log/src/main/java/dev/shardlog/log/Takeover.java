@@ -47,6 +47,7 @@ public final class Takeover {
     private final Chain chain;
     private final ChainReader reader;
     private final LogTuning tuning;
+    private final LogOwner owner;
     private final long nowMicros;
     private final LongConsumer memory;
 
@@ -60,6 +61,7 @@ public final class Takeover {
         this.chain = chain;
         this.reader = reader;
         this.tuning = tuning;
+        this.owner = owner;
         this.nowMicros = owner.nowMicros();
     }
 
@@ -114,7 +116,8 @@ public final class Takeover {
     private CompletableFuture<Inheritance> inherit(Segment open, @Nullable String keeper) {
         CompletableFuture<Long> tail = findTail(reader.loglet(open));
         loop.schedule(loop.timings().slowSeal(), () -> {
-            if (!tail.isDone()) {
+            // A seal that recovers what lost servers held is slow by its own work, which a second one would add to.
+            if (!tail.isDone() && owner.isRunning(Destination.of(open))) {
                 guessRoll(open);
             }
         });

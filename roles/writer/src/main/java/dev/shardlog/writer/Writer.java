@@ -15,6 +15,7 @@ import dev.shardlog.cluster.status.DryAppend;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Destination;
 import dev.shardlog.log.LogOwner;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
@@ -413,6 +414,11 @@ public final class Writer {
         @Override
         public boolean mayCheckpoint(int bytes) {
             return tables.admitsCheckpoint(bytes);
+        }
+
+        @Override
+        public boolean isRunning(Destination place) {
+            return steering.isStillGood(place) && !contacts.misses(place);
         }
 
         @Override
