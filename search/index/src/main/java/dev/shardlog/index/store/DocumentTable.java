@@ -262,6 +262,9 @@ final class DocumentTable implements Documents {
             removed++;
         }
         for (TableSegment segment : shown.segments()) {
+            if (chosen == null && !segment.scopes.mayHave(shard, scope)) {
+                continue;
+            }
             DocIdSetIterator docs = segment.stored.documentsOf(shard, scope);
             for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
                 if (segment.live.get(doc) && (chosen == null || chosen.test(segment.rowOf(doc)))) {

@@ -30,7 +30,7 @@ final class LiveFields extends FilterLeafReader {
     }
 
     /** @param live null if all are */
-    private static Set<String> scopesIn(LeafReader segment, @Nullable Bits live) throws IOException {
+    static Set<String> scopesIn(LeafReader segment, @Nullable Bits live) throws IOException {
         Set<String> scopes = new HashSet<>();
         TermsEnum all = Terms.getTerms(segment, Schema.INDEX).iterator();
         for (BytesRef scope = all.next(); scope != null; scope = all.next()) {

@@ -243,8 +243,11 @@ public final class StoredSegment {
     }
 
     DocIdSetIterator documentsOf(int shard, String scope) throws IOException {
-        return ConjunctionUtils.intersectIterators(
-                List.of(documentsOf(shard), documentsWith(new Term(Schema.INDEX, scope))));
+        return ConjunctionUtils.intersectIterators(List.of(documentsOf(shard), documentsOf(scope)));
+    }
+
+    DocIdSetIterator documentsOf(String scope) throws IOException {
+        return documentsWith(new Term(Schema.INDEX, scope));
     }
 
     private DocIdSetIterator documentsWith(Term term) throws IOException {

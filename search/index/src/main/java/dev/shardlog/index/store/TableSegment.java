@@ -23,6 +23,7 @@ final class TableSegment {
     final ChangedRows changed;
     final KeptRows kept;
     final SourceFile.Reader reader;
+    final ScopeShards scopes;
 
     int liveCount;
 
@@ -67,6 +68,7 @@ final class TableSegment {
         this.live = new FixedBitSet(segment.documents());
         this.changed = segment.changed();
         this.reader = segment.sources().newReader();
+        this.scopes = new ScopeShards(segment, reader);
         this.kept = new KeptRows(forRows, segment.documents());
     }
 
