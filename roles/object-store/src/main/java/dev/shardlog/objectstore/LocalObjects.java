@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,12 +86,24 @@ final class LocalObjects {
             inventory.startBlank();
             return;
         }
-        inventory.load(folder.sheets(), item -> index(item, unknown.remove(item.line.file())), hint -> {
+        List<KeyVersion> fileless = new ArrayList<>();
+        Consumer<Inventory.Item> listed = item -> {
+            boolean hasFile = unknown.remove(item.line.file());
+            if (!hasFile && !item.line.file().isEmpty()) {
+                fileless.add(item.line.entry());
+            }
+            index(item, hasFile);
+        };
+        inventory.load(folder.sheets(), listed, hint -> {
             if (!copies.containsKey(hint.entry().key()) && !isLeftOver(hint.entry()) && unknown.remove(hint.file())) {
                 index(inventory.add(hint), true);
             }
         });
         loadUnlisted(unknown);
+        // The inventory is recorded only every few seconds, so it may list objects that have been deleted or replaced.
+        damageFound += fileless.stream()
+                .filter(entry -> entry.equals(get(entry.key())))
+                .count();
         if (inventory.horizon() == 0 && (newestVersion > 0 || !hasCompleteInventory())) {
             newestVersion += FORGOTTEN_VERSIONS;
         }
@@ -406,9 +419,6 @@ final class LocalObjects {
 
     private void index(Inventory.Item item, boolean hasFile) {
         KeyVersion entry = item.line.entry();
-        if (!hasFile && !item.line.file().isEmpty()) {
-            damageFound++;
-        }
         put(new Copy(entry, hasFile ? new HeldFile(item.line.file(), List.of(entry)) : null, item));
     }
 

@@ -102,6 +102,25 @@ class StorageFaultsTest {
                 .containsExactly(1L, 1L, 0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 330, 1660, 2990})
+    void objectsThatWereDeletedOrReplacedJustBeforeAPowerLossAreNoDamage(int idleMillis) {
+        store = new SimStore(
+                1,
+                3,
+                new StoreTuning(4, StoreTuning.DEFAULT.passPause(), Duration.ofMinutes(1), 8 << 20, 4096, 150_000));
+        world = store.world;
+        putAndSettle("a", "b", "c");
+        world.runFor(Duration.ofMillis(idleMillis));
+        world.await(store.delete(0, List.of("a")));
+        world.await(store.put(0, "b", SIZE));
+        world.runFor(Duration.ofMillis(150));
+        store.powerCycle();
+        expectMended("b", "c");
+        assertThat(Arrays.stream(store.nodes).map(node -> node.local().damageFound()))
+                .containsOnly(0L);
+    }
+
     @Test
     void disksOfAnEmptyBucketThatLoseTheirRootsAreNotEmptyDisks() {
         store.settle();
