@@ -11,7 +11,7 @@ which keeps all later fields from it. The commit conflicts if any field has come
 
 **Options that failed on paper.** Rejecting at once is wrong: another write may make `n_left` text, and a replica that has heard of that takes the document. Mapping only the offending field still lets the rejected document choose a template, by `match_mapping_type`.
 
-**Cost.** A write with new fields is checked and analysed up to three times. Such a rejection takes a commit of the metadata, which consecutive ones in a shard share. Those that lie between good writes take one each, until some write has made their fields.
+**Cost.** A write with new fields is checked and analysed up to three times. Such a rejection takes a commit of the metadata, which those of a shard share ([hang-2361](hang-2361.md)).
 Stretches merge while no field is added. If the index's templates change afterwards, a replay may give another reason for the same rejection.
 
 **Tests.** `MisfitsTest` and `MisfitsInBulkTest`.

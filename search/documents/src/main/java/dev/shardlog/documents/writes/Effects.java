@@ -42,6 +42,9 @@ public final class Effects {
     public static final Outcome INDEX_REPLACED = Outcome.refused(
             Outcome.Kind.NO_INDEX, "the index that this request began with has been deleted, or its alias moved");
 
+    /** Trying more sound writes than these takes longer than the commit that it may save. */
+    private static final int MOST_BETWEEN_MISFITS = 512;
+
     private final Documents documents;
     private final SourceParser parser;
     private final Mappings mappings;
@@ -504,46 +507,35 @@ public final class Effects {
                     records.getFirst().rules()));
         }
 
-        /** Keeps all later fields from the first record, which is a misfit, and from the next ones that lose nothing by that. */
+        /**
+         * Keeps all later fields from the first record, which is a misfit, and from the next ones that lose nothing by that. Whether
+         * one needs a field may depend on those before it, so they are tried in order.
+         */
         private void planRejection(Proposal all, GrownMapping grown, List<LogRecord> records) throws IOException {
             LogRecord first = records.getFirst();
             if (!all.mayJudge(new Precedence.Waiting(notes.shard(), first, records.getLast()), grown)) {
                 return;
             }
+            TrialDocuments tried = new TrialDocuments(documents);
             long to = first.position() + 1;
-            for (LogRecord next : records.subList(1, records.size())) {
-                if (next.position() != to
-                        || !getsNoField(all, new Precedence.Waiting(notes.shard(), next, records.getLast()))) {
+            ShardEffects trial = new Effects(tried, mappings, state).of(new Notes(tried, notes.shard(), to));
+            for (int i = 1; i < records.size() && tried.mayGoOn(notes.shard()); i++) {
+                LogRecord next = records.get(i);
+                if (next.position() != first.position() + i
+                        || next.position() - to > MOST_BETWEEN_MISFITS
+                        || needsItsTurn(next)) {
                     break;
                 }
-                to++;
+                trial.notes.advance(next.runningMicros());
+                if (trial.apply(next, rejection -> {}) == null) {
+                    Precedence.Waiting waiting = new Precedence.Waiting(notes.shard(), next, records.getLast());
+                    if (trial.misfitAt != next.position() || !all.mayJudge(waiting, requireNonNull(trial.misfitted))) {
+                        break;
+                    }
+                    to = next.position() + 1;
+                }
             }
             all.refuse(Shortages.Kind.FIELDS, notes.shard(), first.position(), to, first.rules());
-        }
-
-        /** Whether that is sure, whatever the writes before it do. The verdict on a write with conditions depends on them. */
-        private boolean getsNoField(Proposal all, Precedence.Waiting waiting) throws IOException {
-            LogRecord record = waiting.record();
-            Write write = record.write();
-            if (write.op() == Op.DELETE) {
-                return true;
-            }
-            String scope = write.op() == Op.UPSERT || write.op() == Op.SET ? notes.scopeOf(write.index()) : null;
-            Mapping mapping = scope == null || !createsIndex(write, scope, record.rules(), true)
-                    ? null
-                    : mappings.find(state, scope);
-            if (mapping == null || mapping.version() > state.version()) {
-                return false;
-            }
-            if (write.op() == Op.SET) {
-                return Proposal.isMappedPatch(mapping, record);
-            }
-            GrownMapping grown = new GrownMapping(mapping, Proposal.missing(mapping, write.doc(), record.rules()));
-            Conditions conditions = Conditions.of(write);
-            boolean mayConflict = conditions != null && conditions.check() != Conditions.Check.NONE;
-            return !mapping.growsBy(grown.missing())
-                    || (grown.whyRejects(documents, record, conditions, null, mayConflict) != null
-                            && all.mayJudge(waiting, grown));
         }
 
         /** Whether a later write gives a whole document, whatever those before it do. */

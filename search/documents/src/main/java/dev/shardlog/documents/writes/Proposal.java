@@ -121,19 +121,6 @@ final class Proposal {
         }
     }
 
-    /** Whether a set is sure to need no new field, whatever document it meets. */
-    static boolean isMappedPatch(Mapping mapping, LogRecord set) {
-        try {
-            Conditions conditions = Conditions.of(set.write());
-            return (conditions == null || conditions.upsert() == null)
-                    && Verdicts.ofRecord(() ->
-                                    DocumentWalker.check(mapping, set.write().doc(), set.rules()))
-                            .isEmpty();
-        } catch (Failure forItsTurnToShow) {
-            return false;
-        }
-    }
-
     static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
         return missing(mapping, json, rules, false);
     }

@@ -9,11 +9,11 @@ import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,10 +94,63 @@ class MisfitsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2361", failsWith = "commits of the metadata")
     void andARunOfUpdatesThatAreMisfits() throws IOException {
         shard.apply(LogRecord.LATEST_RULES, Collections.nCopies(50, Write.set("shop", "1", json(TOO_LARGE))));
         assertThat(shard.commits).as("commits of the metadata").isOne();
+    }
+
+    @Test
+    void andThoseBetweenAnyWritesToTheSameDocument() throws IOException {
+        shard.apply(upsert("1", "{'stock':0,'title':'a lamp'}"));
+        long before = shard.commits;
+        List<Write> writes = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            writes.addAll(List.of(
+                    Write.set("shop", "1", json(TOO_LARGE)),
+                    Write.add("shop", "1", json("{'stock':1}")),
+                    Write.add("shop", "1", json("{'n_left':300}"))));
+        }
+
+        assertThat(shard.apply(LogRecord.LATEST_RULES, writes))
+                .filteredOn(Outcome::isRefusal)
+                .hasSize(40);
+        assertThat(shard.source("1")).isEqualTo(json("{'stock':20,'title':'a lamp'}"));
+        assertThat(shard.commits - before).isOne();
+    }
+
+    /** Whether an update needs a field depends on whether the writes before it have made or deleted its document. */
+    @Test
+    void aRunHasTheOutcomesOfItsWritesOneByOne() throws IOException {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            List<Write> writes = new ArrayList<>();
+            for (int n = 0; n < 40; n++) {
+                String id = Integer.toString(random.nextInt(3));
+                String doc = List.of(
+                                "{}", "{'stock':1}", "{'n_" + n + "':300}", "{'n_" + n + "':300}", "{'n_" + n + "':3}")
+                        .get(random.nextInt(5));
+                writes.add(List.of(
+                                upsert(id, doc),
+                                Write.set("shop", id, json(doc)),
+                                Write.add("shop", id, json(doc)),
+                                Write.delete("shop", id))
+                        .get(random.nextInt(4)));
+            }
+            OneShard together = new OneShard();
+            OneShard apart = new OneShard();
+            together.state = shard.state;
+            apart.state = shard.state;
+            List<Outcome> expected = new ArrayList<>();
+            for (Write write : writes) {
+                expected.add(apart.apply(write));
+            }
+
+            assertThat(together.apply(LogRecord.LATEST_RULES, writes))
+                    .as("seed %d", seed)
+                    .usingRecursiveComparison()
+                    .isEqualTo(expected);
+            assertThat(together.stored).usingRecursiveComparison().isEqualTo(apart.stored);
+        }
     }
 
     @Test
