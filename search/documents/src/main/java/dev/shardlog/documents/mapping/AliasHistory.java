@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ public final class AliasHistory {
     public static final long UNDATED = 0;
 
     static final String VERSION = ValueKey.ALIASES_VERSION.text();
-    private static final String FORMER = ValueKey.FORMER_ALIASES.text();
+    static final String FORMER = ValueKey.FORMER_ALIASES.text();
 
     /** Stands for the aliases that were made before they had versions. */
     private static final long UNVERSIONED = 1;
@@ -48,35 +49,53 @@ public final class AliasHistory {
     /** @param targets newest first */
     record Past(List<Target> targets, boolean complete) {}
 
+    private final SeenValues names = new SeenValues(Names.NAMES);
+    private final SeenValues pasts = new SeenValues(FORMER);
     private @Nullable Aliases known;
 
-    /** Cheap unless the version has changed since the last call. */
+    /** Cheap unless the version has changed since the last call, and then it decodes only the names that have. */
     public Aliases of(ClusterState state) {
         if (!state.isCreated()) {
             return Aliases.NONE;
         }
         long version = storedVersion(state);
         if (known == null || known.version() < version) {
-            Map<String, Aliases.Alias> byName = byName(state);
+            Map<String, Aliases.Alias> byName = updated(known == null ? Map.of() : known.byName(), state);
             known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName);
         }
         return known;
     }
 
-    private static Map<String, Aliases.Alias> byName(ClusterState state) {
-        Map<String, Aliases.Alias> byName = new TreeMap<>();
-        for (String name : Names.all(state)) {
-            List<Names.Target> targets = Names.of(state, name).targets();
-            Past past = pastOf(state, name);
-            if (!targets.isEmpty() || !past.targets().isEmpty()) {
-                List<Aliases.Former> former = past.targets().stream()
-                        .map(target -> new Aliases.Former(
-                                target.index(), target.until(), exists(state, target), target.free(), target.copied()))
-                        .toList();
-                byName.put(name, new Aliases.Alias(Names.writeIndex(name, targets), former, past.complete()));
+    private Map<String, Aliases.Alias> updated(Map<String, Aliases.Alias> before, ClusterState state) {
+        Set<String> renamed = new HashSet<>();
+        names.advanceTo(state).forEach(change -> renamed.add(change.name()));
+        Set<String> stale = new HashSet<>(renamed);
+        pasts.advanceTo(state).forEach(change -> stale.add(change.name()));
+        before.forEach((name, alias) -> {
+            for (Aliases.Former former : alias.former()) {
+                // Whether that index still exists depends on its own name.
+                if (renamed.contains(former.index())) {
+                    stale.add(name);
+                }
             }
-        }
+        });
+        Map<String, Aliases.Alias> byName = new TreeMap<>(before);
+        stale.forEach(name -> byName.compute(name, (same, old) -> aliasOf(state, name)));
         return byName;
+    }
+
+    /** Null for a name that never was an alias. */
+    private static Aliases.@Nullable Alias aliasOf(ClusterState state, String name) {
+        List<Names.Target> targets = Names.of(state, name).targets();
+        Past past = pastOf(state, name);
+        if (targets.isEmpty() && past.targets().isEmpty()) {
+            return null;
+        }
+        List<Aliases.Former> former = past.targets().stream()
+                .map(target -> new Aliases.Former(
+                        target.index(), target.until(), exists(state, target), target.free(), target.copied()))
+                .toList();
+        return new Aliases.Alias(Names.writeIndex(name, targets), former, past.complete());
     }
 
     /** It must change only with the version, so it does not ask whether a write has created the index yet. */
@@ -220,7 +239,10 @@ public final class AliasHistory {
     }
 
     private static Past pastOf(ClusterState state, String name) {
-        Stored stored = state.values().get(FORMER + name);
+        return decode(state.values().get(FORMER + name));
+    }
+
+    static Past decode(@Nullable Stored stored) {
         return stored == null ? new Past(List.of(), true) : Wire.decode(stored.bytes(), Past.class);
     }
 }

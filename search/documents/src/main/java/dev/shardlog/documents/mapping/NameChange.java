@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,7 @@ public final class NameChange {
     private static final int LISTED = 3;
 
     private final ClusterState state;
+    private final AliasIndex known;
     private final Map<String, Long> expected = new TreeMap<>();
     private final Map<String, byte[]> writes = new TreeMap<>();
     private final Map<String, Map<String, Names.Target>> aliases = new TreeMap<>();
@@ -39,12 +39,18 @@ public final class NameChange {
     private final Set<String> deleted = new TreeSet<>();
     private final Set<String> fenced = new TreeSet<>();
     private final Set<String> copied = new TreeSet<>();
-    private @Nullable Map<String, Set<String>> aliasesByIndex;
+    private final Map<String, Set<String>> aliasesByIndex = new HashMap<>();
     private @Nullable List<String> allIndexes;
     private long @Nullable [] heldAt;
 
+    /** For a rare change, which may have to decode every alias. */
     public NameChange(ClusterState state) {
+        this(state, new AliasIndex());
+    }
+
+    public NameChange(ClusterState state, AliasIndex known) {
         this.state = state;
+        this.known = known;
     }
 
     public ClusterState before() {
@@ -132,9 +138,7 @@ public final class NameChange {
     /** Every index from before the change, for a pattern to choose from. */
     public List<String> allIndexes() {
         if (allIndexes == null) {
-            allIndexes = Names.all(state).stream()
-                    .filter(name -> Names.isIndex(state, name))
-                    .toList();
+            allIndexes = Names.allIndexes(state);
         }
         return allIndexes;
     }
@@ -164,7 +168,6 @@ public final class NameChange {
 
     /** The indexes that it gives terms of their own. A copy is left out, since its job writes to it while the others are held. */
     private List<String> gettingOwnTerms() {
-        ToLongFunction<String> terms = new PrimaryTerms().in(state);
         return aliases.entrySet().stream()
                 .filter(alias -> !alias.getValue().isEmpty() && copied.isEmpty())
                 .flatMap(alias -> Stream.of(
@@ -177,7 +180,7 @@ public final class NameChange {
                 // A deleted index may have taken a keyed write too.
                 .filter(name ->
                         Names.isIndex(state, name) || Names.of(state, name).generation() > 0)
-                .filter(name -> terms.applyAsLong(name) == PrimaryTerms.PLAIN)
+                .filter(name -> !known.isAliased(state, name))
                 .distinct()
                 .toList();
     }
@@ -246,17 +249,7 @@ public final class NameChange {
 
     /** The aliases that an index had before the change. */
     public Set<String> aliasesBefore(String index) {
-        if (aliasesByIndex == null) {
-            Map<String, Set<String>> found = new HashMap<>();
-            for (String name : Names.all(state)) {
-                Names.of(state, name)
-                        .targets()
-                        .forEach(target -> found.computeIfAbsent(target.index(), first -> new TreeSet<>())
-                                .add(name));
-            }
-            aliasesByIndex = found;
-        }
-        return aliasesByIndex.getOrDefault(index, Set.of());
+        return aliasesByIndex.computeIfAbsent(index, first -> known.aliasesOf(state, index));
     }
 
     private boolean hasAlias(String index, String alias) {

@@ -75,7 +75,10 @@ public final class Names {
     }
 
     public static Name of(ClusterState state, String name) {
-        Stored stored = state.values().get(NAMES + name);
+        return decode(state.values().get(NAMES + name));
+    }
+
+    static Name decode(@Nullable Stored stored) {
         return stored == null || Arrays.equals(stored.bytes(), PLAIN_BYTES)
                 ? PLAIN
                 : Wire.decode(stored.bytes(), Name.class);
@@ -229,6 +232,16 @@ public final class Names {
         return Arrays.stream(expression.split(",", MOST_IN_LIST + 1))
                 .filter(part -> part.contains("*"))
                 .count();
+    }
+
+    /** The names that have an index, in order. It takes no time for aliases. */
+    static List<String> allIndexes(ClusterState state) {
+        return state.values(Mappings.INDEXES).keySet().stream()
+                .map(key -> nameOf(key.substring(Mappings.INDEXES.length())))
+                .filter(name -> isIndex(state, name))
+                .sorted()
+                .distinct()
+                .toList();
     }
 
     /** Every name that has ever been used. */

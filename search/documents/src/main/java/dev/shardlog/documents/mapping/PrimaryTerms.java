@@ -4,15 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Bytes;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * The {@code _primary_term} that goes with a {@code _seq_no}. Positions are never reused, so within one index a seq_no needs no term.
@@ -25,10 +21,14 @@ public final class PrimaryTerms {
 
     private static final int LEAST_OWN = 1 << 30;
 
-    private final AliasHistory history = new AliasHistory();
+    private final AliasIndex aliases;
     private final Map<String, long[]> changedAt = new HashMap<>();
     private long version = -1;
     private ToLongFunction<String> terms = index -> PLAIN;
+
+    public PrimaryTerms(AliasIndex aliases) {
+        this.aliases = aliases;
+    }
 
     /**
      * Of an index's two terms, the one that a condition with this one has to equal. It rests on the name alone, so every replica judges
@@ -47,14 +47,7 @@ public final class PrimaryTerms {
     /** What each index answers with, by this state or a later one. Any thread may use the result. */
     public ToLongFunction<String> in(ClusterState state) {
         if (state.isCreated() && AliasHistory.hasChangedSince(state, version)) {
-            Set<String> aliased = new HashSet<>();
-            history.of(state)
-                    .byName()
-                    .forEach((name, alias) -> Stream.concat(
-                                    Stream.of(name, alias.index()),
-                                    alias.former().stream().map(Aliases.Former::index))
-                            .filter(Objects::nonNull)
-                            .forEach(aliased::add));
+            Set<String> aliased = aliases.aliased(state);
             changedAt.clear();
             TermChange.all(state)
                     .values()

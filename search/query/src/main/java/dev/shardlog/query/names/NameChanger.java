@@ -53,7 +53,7 @@ final class NameChanger {
                 .thenCompose(ready -> carryOut(by, plan, step));
     }
 
-    private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
+    private boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
         try {
             return planned(plan, state).mayMeetNewIndex();
         } catch (Failure refused) {
@@ -88,8 +88,8 @@ final class NameChanger {
         });
     }
 
-    private static NameChange planned(Consumer<NameChange> plan, ClusterState state) {
-        NameChange change = new NameChange(state);
+    private NameChange planned(Consumer<NameChange> plan, ClusterState state) {
+        NameChange change = new NameChange(state, access.aliases);
         plan.accept(change);
         return change;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.AliasIndex;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.PrimaryTerms;
@@ -34,7 +35,8 @@ public final class Access {
     public final String node;
 
     public final Mappings mappings = new Mappings();
-    public final PrimaryTerms terms = new PrimaryTerms();
+    public final AliasIndex aliases = new AliasIndex();
+    public final PrimaryTerms terms = new PrimaryTerms(aliases);
     public final NameResolver names;
 
     public final Tails tails;
