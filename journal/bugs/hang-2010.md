@@ -33,6 +33,8 @@ The scenario files as they are, with all nodes and the generator on 14 cores, an
 | No second node while it is full | 3,940; 81% | 234 | 49 |
 | It lasts while it refuses, and grows twice as fast | 5,240; 88% | 61 | 24 |
 | **A tight first limit, and the line is dropped** | 5,410; 90% | 51 | 21 |
+| The same again | 5,700; 94% | 56 | 20 |
+| The same, with other fixes of that day | 7,320; 91% | 73 | 18 |
 
 | `search-overload.json` | Goodput (2,800) | Refusals' p99 (100 ms) | Text (1,000 ms) | A price's p99 (100 ms) |
 |---|---|---|---|---|
@@ -40,8 +42,9 @@ The scenario files as they are, with all nodes and the generator on 14 cores, an
 | The third row above, with the probes' own token | 3,330 | Some never came | 611 | 230 |
 | The fourth, with 20,000 open | 2,320 | Some never came | 948 | 345 |
 | **The last** | 3,410 | 74 | 945 | **201** |
+| The same, with other fixes of that day | 3,650 | 39 | 578 | **196** |
 
-The best second fell from the first run on. Its other seconds at that load were like the later runs', so the host is the likely cause, but the window's share was not ruled out.
+The best second varied with the host's other load. In one of the last runs, 280 new connections asked a writer for `/livez`, and the slowest took 0.09 s.
 
 ## What failed
 

@@ -34,7 +34,8 @@ The position also passes the other indexes' writes, so its speed includes them. 
 
 **Cost.** Beside a heavy feed to another index, the costly one may get no turn until its backlog is gone, and for up to 10 s more. It works between nodes of level 6, and for up to 32 skipped indexes of a partition.
 
-**Test.** `CostlyFeedTest`, in the simulator. It has not run on real processes.
+**Test.** `CostlyFeedTest`, in the simulator. On real processes, a feed sent documents of 50,000 synonyms while bulks of 500 went to another index for 35 s, once with each build.
+Before, all five bulks had items refused with 429, and the slowest took 8.1 s. Now all 98 succeeded within 0.8 s, and the costly feed was still paced.
 
 ## Open
 
