@@ -48,9 +48,29 @@ Bring the data back; or declare both brokers lost, if the third has run througho
 
 Testers found two more things. Stand-ins need lasting disks ([loss-511](bugs/loss-511.md)). And while every disk but the brokers' is full, no write is acknowledged.
 
+## Quorums
+
+Up to 0.7.0 any one node could be a write's only witness, so a takeover that missed one node could miss the write. One dead zone must hold nothing, and no takeover may wait for all nodes. Only the last option was built; the others were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| The takeover waits for every node that may be a witness | The death of one host with a writer and a service would need an operator |
+| The same, but only on restarted brokers | Each power loss would wait for the last writer, and an emptied writer would still lose the write |
+| Record stand-ins before they are used | They are used just when the metadata does not answer |
+| Leave a gap when in doubt | Nearly always nothing is lost, and a gap costs every reader a 410 and ends named producers |
+| **The writer needs a quorum that no single fault can silence, and the takeover waits while it misses a whole one** | Taken. Both ask `WitnessQuorums` |
+
+Three first forms were wrong.
+
+- Any two of a writer, most members and stand-ins made a quorum, with members counting twice. Then a plain `recover` waited for one paused indexer (`LostDeletionTest`).
+- `recover` asked for `--accept-loss` whenever the members' disks and a writer's were gone. That put a gap into a fault that is survived, so `--lost` now does too.
+- A new disk was to count as emptied for a fixed time. A power loss just after a cluster's first start would then have held its shards, so a node that the cluster has never had lacks nothing.
+
+Five seconds of an owner that is up stand for its tail being recorded. That is a timer, and the only one here.
+
 ## A witness that comes late
 
-A takeover cannot wait for dead nodes, so the only witness of a lost write may return after its position has been given again. That was ignored.
+A takeover does not wait for nodes that are declared lost, or for fewer than a quorum. So the only witness of a lost write may return after its position has been given again. That was ignored.
 Each witness now compares its notes with the chains once a second (`NoteAudit`). A note beyond the next owner's first position is recorded as `LostWrites`.
 
 **Why no alarm is false.** A note follows the backend's confirmation, and every takeover keeps all that was confirmed, acknowledged or not. What it may cut off was never confirmed, and so never noted.

@@ -1,6 +1,6 @@
 # loss-20: a position is given again after two bad disks and a power loss
 
-**Fixed while one witness can be heard. [The rest](#left) has no fix.** A tester's lead (a model's), first shown in the simulator.
+**Fixed, unless every witness has an old disk too. [That rest](#left) has no fix.** A tester's lead (a model's), first shown in the simulator.
 
 **How it showed.** Only two brokers had a shard's last acknowledged block. They lost power within a second, before their receipts were synced. One copy rotted, and the other's disk was lost.
 The write had no sound copy, so the shard should have waited. It opened short instead.
@@ -68,13 +68,39 @@ It always heeds the recorded tails, because a broker can answer a seal before th
 **On real processes** (a tester, a model; one run each). A writer that returned named the one lost position on brokers, and `accept-loss` made health green.
 No alarm came in 12,056 writes under pauses, kills of some and of all nodes, two switches and `recover`, nor after an upgrade from 0.6.0. Cut links were not tried.
 
+## Silent and emptied witnesses
+
+**How it showed.** The writer was a write's only witness, and stayed down. Or every witness had lost its disk. The takeover went on, and gave the position again.
+
+**Cause.** We had argued that such a shard must move with no operator. That was a choice. A writer could release with any one witness, so a takeover could not know whom it had to hear.
+
+**Fix.** [Both follow one rule of quorums](../witnesses.md#quorums). A writer waits for a quorum. A takeover whose tail comes from disks or a bucket waits while the silent and the emptied witnesses include one, and `recover` refuses beside a quorum of empty disks.
+Health names the nodes. `declare-lost`, or `recover --lost`, gives them up with no gap, and `recover --accept-loss` leaves one. Emptied disks count in takeovers from level 6 on.
+
+**Cost.** None for one node, one zone, the bucket, or the metadata. Beyond those:
+
+| Situation | What waits |
+|---|---|
+| Most members are away, and so are the stand-ins of all zones but one | Writes. A writer and two brokers are no longer enough |
+| A writer's disk and most members are stalled or full, in more than one zone | Its writes |
+| A writer and nodes in two zones are dead or emptied, beside a dead service or two restarted brokers | Takeovers, until they are back or declared lost |
+| A power loss, after which a writer and the stand-ins of two zones start late | Takeovers, until the writers or one of those zones have started |
+| The members' disks and a writer's are lost | `recover`, for a `--lost` that names the writer |
+
+**Tests.** `quorums.pml`. In `WitnessTest`: `aWriteWaitsForAQuorumOfWitnesses`, `aShardWaitsWhileEveryWitnessOfItsLastWriteStaysDownOrIsEmptied`, `aShardWaitsForEmptiedWitnessesThroughTheirRestartsUntilOneIsDeclaredLost` and `disksThatWereReplacedLongAgoHoldNoShard`.
+`OldBrokerDisksTest.aFallbackKeepsItsPositionsWhenEveryWitnessIsGone` was expected to fail, and now demands the refusal and then the gap.
+
 ## Left
 
-Every copy is gone without a trace, and no witness answers. [Stamps](../copied-folders.md) on brokers would cost more than they give. Two tests are expected to fail.
+Every copy is gone without a trace, and every witness of the write answers from an old disk. `WitnessTest.aShardWaitsWhenEveryWitnessHasAnOldDisk` is expected to fail.
+Waiting cannot help: all nodes answer, and each holds just what it would had the write never been sent. Only an operator's word after every power loss would stop it. The same goes for notes that damage has taken from both files of each witness.
 
-| Every witness | Test | Why no fix exists |
+Three more histories equal ones that a single fault leaves, after which the cluster has to go on by itself. Each can be closed only at that fault's expense.
+
+| The write's only witnesses | Equals | To close it |
 |---|---|---|
-| Has lost its disk | `OldBrokerDisksTest.aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` | Every node that ran during the write has an empty or old disk, and the bucket was out. All that is left equals a run in which those brokers were down and the write was never sent. `recover` must open that one with no gap |
-| Stays down or cut off during the takeover. The loss is reported once one returns | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
+| Lay in the zone of the writer and its service, since no other answered for 40 ms. That zone is silent at the takeover | The loss of that zone, with nothing written | Built: such a writer released nothing. A cut around the leader's zone then held writes for 2.29 s, and `SlowNodesTest` allows 2. Waiting 200 ms for the others failed it too |
+| Lay in one of two zones, or were a small cluster's last nodes beside one fault. They are silent at the takeover | The same | The writer would stop for the loss of the other zone |
+| Were services and coordinators, since no two lasting disks answered. They and the writer come back on new disks | A restart of all, where those roles need no lasting disk | Built: only lasting disks stood in. An outage of the metadata beside one of two indexers then stopped all writes (`StandInsTest`). And a cluster with no indexers has no others |
 
-With the metadata running, the witnesses are the writer and most members, or two other nodes if one of those is slow. With `--accept-loss` after lost metadata no position is given again.
+`recover` cannot judge a disk that it does not see. If nodes do not run while it does, and then start empty, the rebuild takes it that the operator has given them up.

@@ -1,6 +1,6 @@
 # loss-8: a takeover on objects ended short
 
-**Fixed while one witness can be heard. The rest has no fix.**
+**Fixed, unless every witness has an old disk too. That rest has no fix.**
 
 **Found by** the testers of leads, of the object log and of suspects (models), and in the project's own records.
 
@@ -36,9 +36,10 @@ We had argued that only a commit for each write could prevent that. That was wro
 
 ## What is left, and why
 
-If the object is lost, and every witness has lost its disk or stays down or cut off, the position is given again. Nothing that can be heard then differs from a run in which the write was never sent, and that shard must open ([the proof](loss-20.md#left)).
-A witness that returns with its disk [reports the loss](loss-20.md#a-witness-that-returns).
-`LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it with a writer that reached no other witness, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
+Witnesses that are silent or emptied [now make the shard wait](loss-20.md#silent-and-emptied-witnesses), and a write that too few can note is not acknowledged (`LostTailTest.aWriteThatOnlyItsWriterCanNoteWaits`).
+
+If the object is lost, and every witness answers with old notes, the position is given again. No wait helps, since nothing then differs from a run in which the write was never sent ([the proof](loss-20.md#left)).
+`LostTailTest.noPositionIsGivenAgainWhenEveryWitnessHasOldNotes` is expected to fail, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
 
 After such a loss, an outside reader's position names no epoch, so it cannot tell. If the log is cleaned up and the only snapshot has the lost write, the partition waits.
 

@@ -311,6 +311,8 @@ public final class Writer {
             waitingFor = "the metadata store";
         } else if (!stuck.isEmpty()) {
             waitingFor = stuck.size() + " unwritable shards; " + causes(stuck);
+        } else if (!witnesses.waitingFor().isEmpty()) {
+            waitingFor = witnesses.waitingFor();
         } else if (!fallback.suspects().isEmpty()) {
             waitingFor = "backend " + String.join(" and ", fallback.suspects()) + " to answer for a while"
                     + (fallback.isAllowed() ? "; shards fall back meanwhile" : "; no other may be fallen back to");

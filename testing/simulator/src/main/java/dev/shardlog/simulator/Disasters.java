@@ -39,6 +39,7 @@ final class Disasters {
         }
     }
 
+    private static final Pattern EMPTIED = Pattern.compile("the disks of (.*?) are empty");
     private static final Pattern DEBT =
             Pattern.compile("after version ([0-9]+) while the archive could not be written");
 
@@ -156,14 +157,34 @@ final class Disasters {
     /** Only the members' disks have what the archive owes. If {@code recover} asks for them, they must make up for it. */
     private void recoverOrBringBack(StoppedCluster stopped, Declarations declared, Map<String, SimDisk> latest) {
         try {
-            recover(stopped, declared);
+            recoverWithoutWitnesses(stopped, declared);
         } catch (Failure refusal) {
             if (!isForUnpaidDebt(refusal)) {
                 throw refusal;
             }
             stage.tell("bring back the members' disks, for a debt");
             latest.forEach(stopped::replaceDisk);
+            recoverWithoutWitnesses(stopped, declared);
+        }
+    }
+
+    /** No broker's disk is a backup here, so the operator gives up the empty witnesses that {@code recover} names, and nothing may be lost. */
+    private void recoverWithoutWitnesses(StoppedCluster stopped, Declarations declared) {
+        try {
             recover(stopped, declared);
+        } catch (Failure refusal) {
+            Matcher named = EMPTIED.matcher(refusal.getMessage());
+            if (!named.find()) {
+                throw refusal;
+            }
+            Set<String> lost = new TreeSet<>(List.of(named.group(1).split(", ", -1)));
+            if (!lost.stream()
+                    .allMatch(name -> stopped.disk(name).list().isEmpty()
+                            && !stopped.disk(name).equals(cluster.node(name).disk()))) {
+                throw refusal;
+            }
+            stage.tell("name as lost " + lost);
+            recover(stopped, new Declarations(lost, declared.cutOff(), declared.acceptsLoss()));
         }
     }
 

@@ -344,6 +344,13 @@ public final class SimCluster {
         return witnessFolders.computeIfAbsent(disk, _ -> new SimDisk(world.random()));
     }
 
+    /** A copy of a node's disk, with its {@link #witnessFolder}. */
+    public SimDisk backUp(String name) {
+        SimDisk copy = node(name).disk().copy();
+        witnessFolders.put(copy, witnessFolder(node(name).disk()).copy());
+        return copy;
+    }
+
     /** Loses a node's {@link SeenVersion}, which otherwise outlives every fault here. */
     public void forgetSeenVersion(String name) {
         seenVersions.remove(name);

@@ -27,6 +27,7 @@ class ModelTest {
     private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");
     private static final Path WITNESS = MODEL.resolveSibling("witness.pml");
     private static final Path OVERLAP = MODEL.resolveSibling("overlap.pml");
+    private static final Path QUORUMS = MODEL.resolveSibling("quorums.pml");
     private static final Path LATE_WITNESS = MODEL.resolveSibling("late-witness.pml");
 
     /** The sizes that are searched in full. */
@@ -149,6 +150,19 @@ class ModelTest {
     @ValueSource(strings = {"WITHOUT_COPIES_FIRST", "WITHOUT_SYNC", "WITHOUT_SECOND_WITNESS"})
     void witnessesNeedEachGuard(String definition) throws Exception {
         assertThat(search(WITNESS, definition, "-O0")).contains("assertion violated");
+    }
+
+    @Test
+    void aTakeoverThatOpensHasHeardOfEveryReleasedWrite() throws Exception {
+        assertThat(search(QUORUMS, "ALL_GUARDS", "-O2"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_WRITERS_WAIT", "WITHOUT_TAKEOVERS_WAIT", "WITHOUT_EMPTIED"})
+    void quorumsNeedEachGuard(String definition) throws Exception {
+        assertThat(search(QUORUMS, definition, "-O0")).contains("assertion violated");
     }
 
     @Test

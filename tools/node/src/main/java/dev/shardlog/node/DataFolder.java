@@ -37,6 +37,7 @@ import java.util.List;
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * seen-ends          the {@link SeenEnds}
  * witnessed-1, -2    the {@link WitnessFiles}
+ * witnessing         their mark that the folder is not newly emptied
  * members            the {@link KnownMembers}
  * stamp              left by a metadata member of 0.7.0, and not read
  * misplaced-*        a file of the role that the {@link TopFolder} has set aside

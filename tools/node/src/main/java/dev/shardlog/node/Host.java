@@ -158,9 +158,9 @@ public final class Host {
                 BucketConfig.Keys keys = node.bucket().keys();
                 self = self.usingBucketKey(keys == null ? null : keys.accessKey());
             }
+            witness().auditWith(loop, metadata());
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self).whenBarred(loop::fail), loop, metadata(), node);
-            witness().auditWith(loop, metadata());
         }
         return presence;
     }

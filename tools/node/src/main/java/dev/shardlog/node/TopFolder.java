@@ -23,7 +23,7 @@ final class TopFolder implements Disk {
     private static final Logger LOG = LoggerFactory.getLogger(TopFolder.class);
     private static final String ASIDE = "misplaced-";
     private static final Pattern OWN_NAME = Pattern.compile(ASIDE + "[0-9a-f]{1,16}|lock"
-            + "|(owner|owner[.]copy|seen-version|seen-ends|witnessed-[12]|members|probe|stamp)([.]draft)?");
+            + "|(owner|owner[.]copy|seen-version|seen-ends|witnessed-[12]|witnessing|members|probe|stamp)([.]draft)?");
 
     private final Path folder;
     private final Disk disk;

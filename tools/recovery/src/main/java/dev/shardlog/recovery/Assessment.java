@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.LostWrites;
 import dev.shardlog.cluster.backends.Shortfall;
+import dev.shardlog.cluster.backends.WitnessQuorums;
 import dev.shardlog.documents.mapping.RecoveredNames.Damage;
 import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
 import dev.shardlog.log.Segment;
@@ -62,6 +63,10 @@ record Assessment(
         if (!ownLosses().isEmpty() && !declared.acceptsLoss()) {
             throw unaccepted("Bring those disks back if you can. To go on without them");
         }
+        refuse(
+                declared.acceptsLoss() ? List.of() : emptiedWitnesses(),
+                "the disks of %s are empty, so nothing would show it if the last writes were gone. If no broker's disk is a"
+                        + " backup, and the bucket has lost nothing, name those nodes with --lost. Otherwise give --accept-loss");
         // Without whole metadata the cluster cannot start, so only a rebuild can show that the writes are back.
         if (last
                 && !declared.acceptsLoss()
@@ -105,6 +110,7 @@ record Assessment(
                 || acceptsUnseenLoss()
                 || !declared.cutOff().isEmpty()
                 || !missingBrokers().isEmpty()
+                || !emptiedWitnesses().isEmpty()
                 || !witnessesOfLostDebt().isEmpty();
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
@@ -237,6 +243,19 @@ record Assessment(
     private List<String> missingBrokers() {
         List<String> missing = nodes(name -> roles.get(name) == Role.BROKER && !hasDisk(name));
         return missing.size() > 1 ? missing : List.of();
+    }
+
+    /** Empty unless only they and members may have noted some write. The rebuilds ask the nodes whose disks could not be looked at. */
+    private List<String> emptiedWitnesses() {
+        WitnessQuorums quorums = new WitnessQuorums(state);
+        Predicate<Member> isEmptied = node -> roles.containsKey(node.name())
+                && WitnessQuorums.countsIfEmptied(node)
+                && reportOf(node.name()).disk() != null
+                && !hasNotes(node.name());
+        Predicate<Member> isOwed = isEmptied.and(node -> !declared.givesUp(node.name()));
+        return quorums.isAmong(isOwed)
+                ? quorums.namesAmong(isOwed.and(node -> node.role() != Role.METADATA))
+                : List.of();
     }
 
     private boolean hasDisk(String name) {

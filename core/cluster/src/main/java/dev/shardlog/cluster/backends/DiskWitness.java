@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Makes a node a {@link Witness}. Its notes need no metadata, and all notes that arrive during one sync share the next. */
 public final class DiskWitness implements Witness {
     private static final int MAX_WAITING = 4096;
+    private static final Duration MARK_PAUSE = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final String name;
@@ -32,6 +33,8 @@ public final class DiskWitness implements Witness {
     private CompletableFuture<Synced> next = new CompletableFuture<>();
 
     private boolean syncing;
+    private final boolean hadCaughtUp;
+    private boolean hasCaughtUp;
 
     public DiskWitness(Loop loop, Network network, String name, Disk disk) {
         this.loop = loop;
@@ -41,6 +44,7 @@ public final class DiskWitness implements Witness {
         this.files = new WitnessFiles(disk);
         try {
             this.ends = files.load();
+            this.hadCaughtUp = files.hasCaughtUp();
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -50,13 +54,22 @@ public final class DiskWitness implements Witness {
         });
         network.serve(Ask.class, asked -> {
             requireNamed(asked.witness());
-            return completedFuture(new Noted(ends.only(asked.shards()).encode()));
+            return completedFuture(new Noted(ends.only(asked.shards()).encode(), !hadCaughtUp && !hasCaughtUp));
         });
     }
 
-    /** From now on, reports the writes that it has noted and a takeover has not found. Call it on the metadata's loop. */
+    /** From now on, reports the writes that it has noted and a takeover has not found. Call it on the metadata's loop, before the node joins. */
     public void auditWith(Loop metadataLoop, Metadata metadata) {
         var _ = new NoteAudit(metadataLoop, metadata, name, loop, ends);
+        if (!hadCaughtUp) {
+            metadataLoop.detach(new NewDiskWatch(metadataLoop, metadata, name)
+                    .caughtUp.thenRun(() -> loop.execute(this::markCaughtUp)));
+        }
+    }
+
+    private void markCaughtUp() {
+        hasCaughtUp = true;
+        loop.when(worker.run(files::markCaughtUp), marked -> {}, full -> loop.schedule(MARK_PAUSE, this::markCaughtUp));
     }
 
     /** A node at another's old address must not count twice. */

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Voters;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
  * newest objects, look as if the last writes had never been sent, so only such a note can tell a takeover that it has found too little.
  */
 public interface Witness {
+    /** Below this level, a disk that an earlier release has used cannot be told from an emptied one. */
+    int LEVEL_OF_EMPTIED = 6;
+
     /** Asks the node of this name to {@link #note} some {@link DurableEnds}. */
     @Compact
     @WireName("witness.note")
@@ -31,8 +35,14 @@ public interface Witness {
     @WireName("witness.ask")
     record Ask(String witness, List<Integer> shards) implements Request<Noted> {}
 
-    /** Some {@link DurableEnds}. */
-    record Noted(byte[] ends) {}
+    /**
+     * Some {@link DurableEnds}.
+     *
+     * @param isEmptied whether it may have lost notes with an earlier disk
+     */
+    record Noted(
+            byte[] ends,
+            @Since(value = LEVEL_OF_EMPTIED, hint = true) boolean isEmptied) {}
 
     /** Completes once these {@link DurableEnds} are synced. */
     CompletableFuture<?> note(byte[] ends);

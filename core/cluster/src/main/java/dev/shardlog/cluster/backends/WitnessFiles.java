@@ -24,6 +24,10 @@ import java.util.List;
  */
 public final class WitnessFiles {
     static final List<String> NAMES = List.of("witnessed-1", "witnessed-2");
+
+    /** An empty file, which says that no note is missing that an earlier disk had. */
+    private static final String CAUGHT_UP = "witnessing";
+
     private static final int HEADER_BYTES = 8;
     private static final int MAX_BYTES = 16 << 20;
 
@@ -47,6 +51,15 @@ public final class WitnessFiles {
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
+    }
+
+    boolean hasCaughtUp() throws IOException {
+        return disk.names().contains(CAUGHT_UP);
+    }
+
+    Done markCaughtUp() throws IOException {
+        disk.replace(CAUGHT_UP, new byte[0]);
+        return Done.DONE;
     }
 
     /** Call it first. A process that was killed may have left the newer file unsynced, and the older one is about to be overwritten. */

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.DurableEnds.End;
 import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.cluster.backends.WitnessQuorums;
 import dev.shardlog.log.EpochStart;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Done;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Asks the {@link Witness}es how far a shard's log was durable, once a takeover has found its end. */
@@ -52,7 +54,7 @@ public final class WitnessPoll {
      * seem to be cut.
      *
      * @param isStrict whether the servers that confirmed the last writes are known to have stopped. It then gives the rest a moment too,
-     *     and fails if too few members answer. An ordinary failover goes on after that moment
+     *     and fails if too few members answer, or those that are silent or emptied include one of the {@link WitnessQuorums}. An ordinary failover goes on after that moment
      */
     CompletableFuture<Done> hear(int shard, boolean isStrict) {
         Question question = gathering.computeIfAbsent(isStrict, Question::new);
@@ -93,7 +95,9 @@ public final class WitnessPoll {
         final CompletableFuture<Done> heard = new CompletableFuture<>();
         private final boolean isStrict;
         private final Set<String> answered = new HashSet<>();
+        private final Set<String> emptied = new HashSet<>();
         private final long beganNs = loop.awakeNs();
+        private long askedNs = beganNs;
         private int awaited;
 
         Question(boolean isStrict) {
@@ -103,23 +107,40 @@ public final class WitnessPoll {
 
         private void send() {
             gathering.remove(isStrict);
-            for (Member node : Witness.allIn(metadata.state())) {
+            Witness.allIn(metadata.state()).forEach(node -> {
                 awaited++;
-                loop.after(
-                        network.call(
-                                        node.address(),
-                                        new Witness.Ask(node.name(), shards),
-                                        loop.timings().metadataCall())
-                                .thenAccept(noted -> take(node.name(), new DurableEnds().raise(noted.ends()))),
-                        () -> {
-                            awaited--;
-                            judge();
-                        });
-            }
+                loop.after(ask(node), () -> {
+                    awaited--;
+                    judge();
+                });
+            });
             judgeLater();
         }
 
-        private void take(String witness, DurableEnds ends) {
+        private CompletableFuture<?> ask(Member node) {
+            return network.call(
+                            node.address(),
+                            new Witness.Ask(node.name(), shards),
+                            loop.timings().metadataCall())
+                    .thenAccept(noted -> take(node, noted));
+        }
+
+        /** After a power loss, nodes start in any order. */
+        private void askAgain() {
+            askedNs = loop.awakeNs();
+            Witness.allIn(metadata.state()).stream()
+                    .filter(node -> !answered.contains(node.name()))
+                    .forEach(node -> loop.detach(ask(node)));
+        }
+
+        private void take(Member node, Witness.Noted noted) {
+            String witness = node.name();
+            DurableEnds ends = new DurableEnds().raise(noted.ends());
+            if (noted.isEmptied()
+                    && WitnessQuorums.countsIfEmptied(node)
+                    && metadata.state().format() >= Witness.LEVEL_OF_EMPTIED) {
+                emptied.add(witness);
+            }
             answered.add(witness);
             shards.forEach(shard -> furthest.merge(shard, new Word(ends.of(shard), witness), FURTHER));
         }
@@ -135,6 +156,9 @@ public final class WitnessPoll {
         }
 
         private void judge() {
+            if (heard.isDone()) {
+                return;
+            }
             List<Member> owing = Witness.allIn(metadata.state()).stream()
                     .filter(node -> node.up() && !answered.contains(node.name()))
                     .toList();
@@ -146,12 +170,37 @@ public final class WitnessPoll {
                     ? loop.timings().witnessHedge()
                     : loop.timings().metadataHedge();
             boolean hasWaited = awaited == 0 || loop.hasBeenAwake(beganNs, moment);
-            if (isStrict ? isEnough && hasWaited : isEnough || hasWaited) {
+            if (isStrict && isEnough && hasWaited) {
+                finishUnlessAQuorumIsUnheard();
+            } else if (!isStrict && (isEnough || hasWaited)) {
                 heard.complete(Done.DONE);
             } else if (awaited == 0 && !hasMembers) {
                 heard.completeExceptionally(
                         Failure.retryable(owing.stream().map(Member::name).collect(Collectors.joining(", "))
                                 + " to say how far its log was durable"));
+            }
+        }
+
+        private void finishUnlessAQuorumIsUnheard() {
+            WitnessQuorums quorums = new WitnessQuorums(metadata.state());
+            Predicate<Member> isEmptied = node -> emptied.contains(node.name());
+            Predicate<Member> isUnheard = isEmptied.or(node -> !answered.contains(node.name()));
+            // A recovery goes on beside a quorum of empty disks only on an operator's word.
+            boolean isExcused = quorums.isAmong(isEmptied)
+                    && shards.stream()
+                            .allMatch(shard ->
+                                    metadata.state().shard(shard).chain().isRebuilding());
+            if (isExcused || !quorums.isAmong(isUnheard)) {
+                heard.complete(Done.DONE);
+            } else if (awaited == 0) {
+                List<String> names = quorums.namesAmong(isUnheard).stream()
+                        .map(name -> emptied.contains(name) ? name + " (emptied)" : name)
+                        .toList();
+                heard.completeExceptionally(Failure.retryable(String.join(", ", names)
+                        + " to say how far its log was durable, since only they may know of writes that have lost every copy."
+                        + " Start them with their disks, or stop and 'declare-lost' them to take that risk"));
+            } else if (loop.hasBeenAwake(askedNs, loop.timings().linkSilence())) {
+                askAgain();
             }
         }
     }

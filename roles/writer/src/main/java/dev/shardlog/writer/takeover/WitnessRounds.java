@@ -7,12 +7,14 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Voters;
 import dev.shardlog.cluster.backends.DurableEnds;
 import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.cluster.backends.WitnessQuorums;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.StageTime;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,11 +31,12 @@ import org.jspecify.annotations.Nullable;
  * shards, and two may overlap. Each ends with the first of these:
  *
  * <ol>
- *   <li>Most voting members have synced, and so has this node. Every takeover hears one of those members.
- *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further node with one answers.
- *       Bundled stores may hold the write, and lose their notes with it. So the same must hold without them, unless no other node
- *       answers. The rest are told only while the first rule is late.
- *   <li>Some node has, and all others are silent. So writes need no node besides their writer and their backend.
+ *   <li>Most voting members have synced, and so has this node.
+ *   <li>Another of the {@link WitnessQuorums} has. The rest are told only while the first rule is late. Two of the other nodes have
+ *       lasting disks, unless no further node with one answers. Bundled stores may hold the write, and lose their notes with it. So the
+ *       same must hold without them, unless no other node answers.
+ *   <li>All nodes have but those that one fault can silence. With more silent, writes wait: no takeover could be sure to hear of them.
+ *       A zone that is cut off with the writer and its service goes on with its own witnesses.
  * </ol>
  */
 public final class WitnessRounds {
@@ -64,8 +67,9 @@ public final class WitnessRounds {
     private List<Member> candidates = List.of();
     private List<Member> members = List.of();
     private List<Member> voters = List.of();
+    private @Nullable WitnessQuorums quorums;
     private long votersVersion;
-    private int underWay;
+    private final List<Round> underWay = new ArrayList<>();
 
     public WitnessRounds(Loop loop, Network network, Metadata metadata, String self, Witness own) {
         this.loop = loop;
@@ -82,13 +86,22 @@ public final class WitnessRounds {
         beginning.request();
     }
 
+    /** In words for an operator; empty unless writes wait for witnesses that are silent. */
+    public String waitingFor() {
+        return underWay.stream()
+                .filter(Round::isEveryOtherSilent)
+                .findFirst()
+                .map(round -> "more witnesses to note its writes. Start some of "
+                        + String.join(", ", quorums().namesAmong(node -> !round.hasSynced(node))))
+                .orElse("");
+    }
+
     public void report(Map<String, Long> figures) {
         rounds.report(figures);
     }
 
     private void begin() {
-        if (underWay < ROUNDS_AT_ONCE && !durable.isEmpty()) {
-            underWay++;
+        if (underWay.size() < ROUNDS_AT_ONCE && !durable.isEmpty()) {
             // What was found before a lull says nothing of how a node is now.
             Predicate<Long> isOld = ns -> loop.hasBeenAwake(ns, loop.timings().backendSilence());
             silent.values().removeIf(isOld);
@@ -96,6 +109,7 @@ public final class WitnessRounds {
             findSilent();
             Round round = new Round(durable);
             durable = LinkedHashMap.newLinkedHashMap(durable.size());
+            underWay.add(round);
             round.start();
         }
     }
@@ -119,16 +133,20 @@ public final class WitnessRounds {
                     .filter(node -> node.role() == Role.METADATA)
                     .toList();
             voters = Witness.votersIn(state);
+            quorums = null;
         }
         return candidates;
     }
 
-    private boolean isUsual(Member node) {
-        return node.role() == Role.METADATA || node.name().equals(self);
+    private WitnessQuorums quorums() {
+        if (quorums == null) {
+            quorums = new WitnessQuorums(metadata.state());
+        }
+        return quorums;
     }
 
-    private static boolean hasLastingDisk(Member node) {
-        return node.role() == Role.METADATA || node.role().storesData();
+    private boolean isUsual(Member node) {
+        return node.role() == Role.METADATA || node.name().equals(self);
     }
 
     private static boolean mayHoldCopy(Member node) {
@@ -142,7 +160,7 @@ public final class WitnessRounds {
     private final class Round {
         private final Map<ShardLog, Long> positions;
         private final byte[] ends;
-        private final List<Member> nodes = candidates();
+        private List<Member> nodes = candidates();
         private final List<Member> members = WitnessRounds.this.members;
         private final List<Member> voters = WitnessRounds.this.voters;
         private final long beganNs = loop.awakeNs();
@@ -211,6 +229,7 @@ public final class WitnessRounds {
         /** Tells more nodes, and the silent ones again, since a note may have been lost. */
         private void recruit() {
             timer = loop.schedule(loop.timings().witnessHedge(), this::recruit);
+            nodes = candidates(); // A round that waits may be ended by a node that joins or is declared lost.
             // An answer to an earlier round does not settle what a node owes to this one.
             told.forEach((name, sentNs) -> {
                 if (!synced.contains(name)) {
@@ -223,7 +242,8 @@ public final class WitnessRounds {
                     .filter(node -> isSilent(node) ? isDueAgain(node) : !told.containsKey(node.name()))
                     .sorted(Comparator.comparingLong((Member node) -> silent.getOrDefault(node.name(), Long.MIN_VALUE))
                             .thenComparing(node -> !node.up())
-                            .thenComparing(node -> !hasLastingDisk(node))
+                            .thenComparing(node -> !WitnessQuorums.hasLastingDisk(node))
+                            .thenComparing(node -> !quorums().widens(node, this::hasSynced))
                             .thenComparing(WitnessRounds::mayHoldCopy)
                             .thenComparing(Member::role))
                     .limit(Math.max(RECRUITS_AT_ONCE, told.size() / 2))
@@ -233,7 +253,7 @@ public final class WitnessRounds {
         }
 
         private void judge() {
-            if (!over && (hasUsualOnes() || hasStandIns() || isEveryOtherSilent())) {
+            if (!over && (hasUsualOnes() || hasOtherQuorum() || hasAllButOneFault())) {
                 finish();
             }
             if (!standIns.isEmpty()
@@ -245,6 +265,31 @@ public final class WitnessRounds {
 
         private boolean hasUsualOnes() {
             return synced.contains(self) && 2 * syncedAmong(voters) > voters.size();
+        }
+
+        private boolean hasOtherQuorum() {
+            return (hasStandIns() || isEveryOtherSilent())
+                    && (quorums().isAmong(this::hasSynced) || seemsCutOffWithItsService());
+        }
+
+        private boolean hasAllButOneFault() {
+            return !synced.isEmpty() && isEveryOtherSilent() && quorums().canFailTogether(node -> !hasSynced(node));
+        }
+
+        /** A cut around one zone is one fault too, and only a service of that zone can confirm a write meanwhile. The others have had their moment. */
+        private boolean seemsCutOffWithItsService() {
+            Set<String> inside = new HashSet<>(synced);
+            positions.keySet().stream()
+                    .filter(ShardLog::isWritable)
+                    .forEach(log -> log.segment().placement().holders().forEach(server -> inside.add(server.name())));
+            return synced.contains(self)
+                    && synced.size() > 1
+                    && loop.hasBeenAwake(beganNs, loop.timings().witnessHedge().multipliedBy(2))
+                    && quorums().areInOnePlace(inside);
+        }
+
+        private boolean hasSynced(Member node) {
+            return synced.contains(node.name());
         }
 
         private int syncedAmong(List<Member> some) {
@@ -269,9 +314,9 @@ public final class WitnessRounds {
             List<Member> others = othersSynced(candidates);
             return others.size() >= 2
                     && Witness.membersAmong(others) < others.size()
-                    && (others.stream().filter(WitnessRounds::hasLastingDisk).count() >= 2
+                    && (others.stream().filter(WitnessQuorums::hasLastingDisk).count() >= 2
                             || candidates.stream()
-                                    .filter(WitnessRounds::hasLastingDisk)
+                                    .filter(WitnessQuorums::hasLastingDisk)
                                     .allMatch(this::hasSyncedOrIsSilent));
         }
 
@@ -286,13 +331,13 @@ public final class WitnessRounds {
         }
 
         private boolean isEveryOtherSilent() {
-            return !synced.isEmpty() && nodes.stream().allMatch(this::hasSyncedOrIsSilent);
+            return nodes.stream().allMatch(this::hasSyncedOrIsSilent);
         }
 
         private void finish() {
             over = true;
             rounds.add(loop.awakeNs() - beganNs);
-            underWay--;
+            underWay.remove(this);
             standIns = Set.copyOf(synced);
             if (timer != null) {
                 timer.cancel();

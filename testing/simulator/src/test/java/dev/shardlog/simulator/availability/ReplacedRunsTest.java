@@ -104,7 +104,7 @@ final class ReplacedRunsTest {
     }
 
     private void startAnew(List<String> names) {
-        names.forEach(name -> cluster.start(name, cluster.node(name).disk().copy()));
+        names.forEach(name -> cluster.start(name, cluster.backUp(name)));
         scene.runMillis(30_000);
     }
 

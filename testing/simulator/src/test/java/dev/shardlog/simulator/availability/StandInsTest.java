@@ -77,7 +77,9 @@ class StandInsTest {
         writeAndFindLastingNotes();
         scene.runMillis(10);
         assertThat(late.hits()).isPositive();
-        Wires.Rule silence = wires.drop(message -> message.request() instanceof Witness.Note && !message.answer());
+        Wires.Rule silence = wires.drop(message -> message.request() instanceof Witness.Note
+                && !message.answer()
+                && message.to().matches("(metadata|indexer).*"));
         var next = scene.new Call(producer, ++sequence, 0).send();
         scene.runMillis(50);
         assertThat(silence.hits()).isPositive();

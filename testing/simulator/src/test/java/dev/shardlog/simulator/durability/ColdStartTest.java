@@ -48,7 +48,7 @@ final class ColdStartTest {
 
     private void copyDisks() {
         for (String name : cluster.names()) {
-            oldDisks.put(name, cluster.node(name).disk().copy());
+            oldDisks.put(name, cluster.backUp(name));
             oldVersions.put(name, cluster.process(name).metadata().seen());
         }
         oldBucket.putAll(cluster.bucket().objects());

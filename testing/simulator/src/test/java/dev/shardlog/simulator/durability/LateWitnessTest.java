@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A takeover goes on without a witness, which finds out afterwards whether writes were lost. */
 class LateWitnessTest {
     private static final String LOSS = "positions 1-1 of shard 0";
+    private static final String[] STAND_INS = {"coordinator-1", "object-log-1"};
 
     /** A shard with one write, whose copies can be taken back to that moment. */
     private static final class Rig {
@@ -54,26 +55,26 @@ class LateWitnessTest {
             this(backend, 0, Duration.ofHours(1));
         }
 
-        /** Only the writer and this node note the second write. Every node stops, and the write's copies are gone. */
-        StoppedCluster loseAWriteNotedBy(String witness) {
+        /** Only the writer, the coordinator and the service note the second write. Every node stops, and the write's copies are gone. */
+        StoppedCluster loseAWrite() {
             cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).kill());
             cluster.names(Role.METADATA).forEach(name -> cluster.node(name).kill());
-            Wires.Rule untold = scene.world
-                    .wires()
-                    .drop(message -> message.request() instanceof Witness.Note
-                            && !message.to().equals(witness)
-                            && !message.from().equals(witness));
             assertThat(scene.call(0).await().position()).isEqualTo(1);
             StoppedCluster stopped = new StoppedCluster(cluster, cluster.names());
-            untold.lift();
             scene.runMillis(1000);
             cluster.bucket().objects().keySet().removeIf(key -> key.contains("/o-") && !objects.contains(key));
             old.forEach(stopped::replaceDisk);
             return stopped;
         }
 
-        /** Returns the new writer, once it has opened the shard. */
-        String goOnWithoutTheWriter(StoppedCluster stopped) {
+        /** Returns the new writer, once it has opened the shard. These witnesses come back with old notes, which it cannot tell. */
+        String goOnWithoutTheWriter(StoppedCluster stopped, String... forgetful) {
+            for (String name : forgetful) {
+                SimDisk folder = cluster.witnessFolder(cluster.node(name).disk());
+                folder.list().stream()
+                        .filter(file -> file.startsWith("witnessed"))
+                        .forEach(folder::loseFile);
+            }
             cluster.keepOff(List.of("writer-1"));
             stopped.start();
             scene.clients.reconnect();
@@ -99,7 +100,7 @@ class LateWitnessTest {
     @ValueSource(strings = {BROKERS, OBJECTS})
     void healthSaysWhatWasLostUntilAnOperatorAcceptsIt(String backend) {
         Rig rig = new Rig(backend, 1, Duration.ofHours(1));
-        rig.goOnWithoutTheWriter(rig.loseAWriteNotedBy("nobody"));
+        rig.goOnWithoutTheWriter(rig.loseAWrite(), STAND_INS);
         rig.bringTheWriterBack();
         rig.cluster.awaitGreen();
         Http http = new Http(rig.cluster, "operator-of-the-shop");
@@ -118,7 +119,7 @@ class LateWitnessTest {
     @Test
     void aRecoveryNamesItToo() {
         Rig rig = new Rig(BROKERS);
-        rig.goOnWithoutTheWriter(rig.loseAWriteNotedBy("nobody"));
+        rig.goOnWithoutTheWriter(rig.loseAWrite(), STAND_INS);
         rig.bringTheWriterBack();
 
         assertThat(new StoppedCluster(rig.cluster, rig.cluster.names())
@@ -131,12 +132,12 @@ class LateWitnessTest {
     void aNoteOutlastsThoseOfTheNextOwnerAndAPowerLoss() {
         Rig rig = new Rig(BROKERS);
         String witness = "coordinator-1";
-        StoppedCluster stopped = rig.loseAWriteNotedBy(witness);
+        StoppedCluster stopped = rig.loseAWrite();
         Wires.Rule cut = rig.scene
                 .world
                 .wires()
                 .drop(message -> message.from().equals(witness) && !(message.request() instanceof Witness.Note));
-        String heir = rig.goOnWithoutTheWriter(stopped);
+        String heir = rig.goOnWithoutTheWriter(stopped, "object-log-1");
         rig.scene
                 .world
                 .wires()
@@ -157,7 +158,7 @@ class LateWitnessTest {
     @Test
     void aWitnessCanTellAfterCleanupHasTakenThatPartOfTheLog() {
         Rig rig = new Rig(BROKERS, 0, Duration.ofSeconds(1));
-        String heir = rig.goOnWithoutTheWriter(rig.loseAWriteNotedBy("nobody"));
+        String heir = rig.goOnWithoutTheWriter(rig.loseAWrite(), STAND_INS);
         long generation = rig.cluster.state().consumers().get("checker").generation();
         rig.scene.world.await(rig.scene.clients.commit(new ConsumerCommand.Unsubscribe("checker", generation)));
         for (int write = 0; rig.scene.shard(0).chain().head() < 3; write++) {
@@ -173,7 +174,7 @@ class LateWitnessTest {
     @Test
     void aLossThatLeftAGapIsNotReportedAgain() {
         Rig rig = new Rig(BROKERS);
-        rig.loseAWriteNotedBy("nobody").start();
+        rig.loseAWrite().start();
         rig.scene.runMillis(5000);
         StoppedCluster stopped = new StoppedCluster(rig.cluster, rig.cluster.names());
         assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), true)).gap())
@@ -200,8 +201,8 @@ class LateWitnessTest {
                     .world
                     .wires()
                     .drop(message -> message.request() instanceof Witness.Ask
-                            && !message.to().startsWith("metadata")
-                            && !message.from().startsWith("metadata"));
+                            && (message.to().equals("coordinator-1")
+                                    || message.from().equals("coordinator-1")));
             rig.goOnWithoutTheWriter(stopped);
             rig.bringTheWriterBack();
 

@@ -68,14 +68,21 @@ class LostTailTest {
                                 || message.request() instanceof MetadataProtocol.CommitCommand));
     }
 
-    /** As {@link #writeAndLose}, where the writer is the only witness that it reaches, and loses its disk. */
-    private static Map<String, byte[]> writeAndLoseWithItsWitness(Scene scene, Runnable write) {
-        Wires.Rule alone = scene.world.wires().drop(message -> message.request() instanceof Witness.Note);
+    /** As {@link #writeAndLose}, where the members are not told, and all other witnesses go back to older notes. */
+    private static Map<String, byte[]> writeAndLoseWithItsWitnesses(Scene scene, Runnable write) {
+        Wires.Rule untold = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof Witness.Note
+                        && message.to().matches("(metadata|indexer).*"));
         Map<String, byte[]> lost = writeAndLose(scene, write);
-        alone.lift();
-        SimDisk folder =
-                scene.cluster.witnessFolder(scene.cluster.node("writer-1").disk());
-        folder.list().forEach(folder::loseFile);
+        untold.lift();
+        for (String name : scene.cluster.names(Role.WRITER, Role.OBJECT_LOG, Role.COORDINATOR)) {
+            scene.cluster.node(name).kill();
+            SimDisk folder =
+                    scene.cluster.witnessFolder(scene.cluster.node(name).disk());
+            folder.list().stream().filter(file -> file.startsWith("witnessed")).forEach(folder::loseFile);
+        }
+        scene.cluster.names(Role.COORDINATOR).forEach(scene.cluster::reboot);
         return lost;
     }
 
@@ -147,7 +154,7 @@ class LostTailTest {
         Http http = new Http(scene.cluster, "shopper");
         http.await("PUT /shop/_doc/first", "{}");
         Wires.Rule silence = silenceTheService(scene);
-        writeAndLoseWithItsWitness(scene, () -> http.await("PUT /shop/_doc/lost", "{}"));
+        writeAndLoseWithItsWitnesses(scene, () -> http.await("PUT /shop/_doc/lost", "{}"));
         scene.cluster.node(INDEXER).pause();
         silence.lift();
         rebootTheDead(scene);
@@ -185,7 +192,7 @@ class LostTailTest {
                 .wires()
                 .drop(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
                         && commit.command() instanceof ConsumerCommand.Pass);
-        Map<String, byte[]> lost = writeAndLoseWithItsWitness(scene, () -> {
+        Map<String, byte[]> lost = writeAndLoseWithItsWitnesses(scene, () -> {
             http.await("PUT /shop/_doc/lost", "{}");
             scene.world.runFor(Duration.ofMinutes(ahead == Ahead.FILES ? 2 : 6));
             kill(scene, List.of(INDEXER));
@@ -222,13 +229,28 @@ class LostTailTest {
     }
 
     @Test
+    void aWriteThatOnlyItsWriterCanNoteWaits() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        Wires.Rule alone = scene.world.wires().drop(message -> message.request() instanceof Witness.Note);
+        var sent = scene.call(0).send();
+        scene.runMillis(10_000);
+        assertThat(sent).isNotDone();
+        assertThat(scene.cluster.condition("writer-1").waitingFor()).contains("more witnesses");
+
+        alone.lift();
+        assertThat(scene.world.await(sent).position()).isEqualTo(1);
+    }
+
+    /** Every node answers, with just what it would hold had the write never been sent. */
+    @Test
     @KnownBug(id = "loss-8", failsWith = "the shard has opened short")
-    void noPositionIsGivenAgainWhenEveryWitnessIsGone() {
+    void noPositionIsGivenAgainWhenEveryWitnessHasOldNotes() {
         Scene scene = scene(0);
         scene.call(0).await();
         Wires.Rule silence = silenceTheService(scene);
         Map<String, byte[]> lost =
-                writeAndLoseWithItsWitness(scene, () -> scene.call(0).await());
+                writeAndLoseWithItsWitnesses(scene, () -> scene.call(0).await());
         silence.lift();
         assertWaitsUntilItIsBack(scene, lost, "");
     }

@@ -45,7 +45,11 @@ class WitnessTest {
         private final Set<String> objects;
 
         Rig(String backend, int members) {
-            scene = new Scene(1, new SimCluster.Shape(1, members, 1, 1, 3, 1, 0, Duration.ofHours(1)), backend);
+            this(backend, members, 0);
+        }
+
+        Rig(String backend, int members, int indexers) {
+            scene = new Scene(1, new SimCluster.Shape(1, members, 1, 1, 3, 1, indexers, Duration.ofHours(1)), backend);
             cluster = scene.cluster;
             if (backend.equals(BROKERS)) {
                 scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, true)));
@@ -60,6 +64,12 @@ class WitnessTest {
                     .forEach(
                             name -> replaced.put(name, cluster.node(name).disk().copy()));
             objects = Set.copyOf(cluster.bucket().objects().keySet());
+        }
+
+        List<String> matching(String pattern) {
+            return cluster.names().stream()
+                    .filter(name -> name.matches(pattern))
+                    .toList();
         }
 
         void kill(List<String> names) {
@@ -96,47 +106,112 @@ class WitnessTest {
         "1, nobody, writer-1",
         "3, metadata-[12], writer-1",
         "3, metadata.*, writer-1|coordinator-1",
-        "1, metadata.*, writer-1|object-log-1",
-        "1, metadata.*|coordinator.*, writer-1",
-        "1, metadata.*|coordinator.*, object-log-1"
+        "1, metadata.*, writer-1|object-log-1"
     })
     void aShardWaitsForItsLastWriteAfterAPowerLoss(int members, String deadBefore, String emptiedAfter) {
         for (String backend : List.of(BROKERS, OBJECTS)) {
             Rig rig = new Rig(backend, members);
-            List<String> names = rig.cluster.names();
-            rig.kill(names.stream().filter(name -> name.matches(deadBefore)).toList());
+            rig.kill(rig.matching(deadBefore));
             rig.writeAndLoseEveryCopy();
-            names.stream()
-                    .filter(name -> name.matches(emptiedAfter))
-                    .forEach(name -> rig.replaced.put(name, new SimDisk(rig.scene.world.random())));
+            rig.matching(emptiedAfter).forEach(name -> rig.replaced.put(name, new SimDisk(rig.scene.world.random())));
             rig.stop().start();
 
             rig.assertWaitsFor(NOTED);
         }
     }
 
-    @Test
-    void aWriterAndTwoBrokersNeedNoOtherNode() {
-        Rig rig = new Rig(BROKERS, 1);
-        rig.kill(rig.cluster.names(Role.METADATA, Role.COORDINATOR, Role.OBJECT_LOG));
-        rig.writeAndLoseEveryCopy();
-        rig.stop().start();
+    /** A takeover after such a write could not tell it from the death of a writer, or of one zone. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, metadata.*|coordinator.*",
+        "1, metadata.*|coordinator.*|object-log.*",
+        "3, metadata.*|coordinator.*|object-log.*"
+    })
+    void aWriteWaitsForAQuorumOfWitnesses(int members, String dead) {
+        Rig rig = new Rig(BROKERS, members);
+        List<String> away = rig.matching(dead);
+        rig.kill(away);
+        CompletableFuture<?> sent = rig.scene.call(0).send();
+        rig.scene.runMillis(10_000);
+        assertThat(sent).isNotDone();
+        assertThat(rig.cluster.condition("writer-1").waitingFor()).contains("more witnesses", "coordinator-1");
 
-        rig.assertWaitsFor("writer-1 " + NOTED);
+        away.stream().filter(name -> !name.startsWith("metadata")).forEach(rig.cluster::reboot);
+        rig.scene.world.await(sent);
     }
 
-    /** The nodes that run hold just what they would had the write never been sent, and a dead writer's shards must move. */
+    @ParameterizedTest
+    @CsvSource({
+        "metadata.*, writer-1|coordinator-1|object-log-1, nobody",
+        "metadata.*, coordinator-1|object-log-1, writer-1"
+    })
+    void aShardWaitsWhileEveryWitnessOfItsLastWriteStaysDownOrIsEmptied(
+            String deadBefore, String deadAfter, String emptied) {
+        for (String backend : List.of(BROKERS, OBJECTS)) {
+            Rig rig = new Rig(backend, 3);
+            rig.kill(rig.matching(deadBefore));
+            rig.writeAndLoseEveryCopy();
+            rig.matching(emptied).forEach(name -> rig.replaced.put(name, new SimDisk(rig.scene.world.random())));
+            rig.cluster.keepOff(rig.matching(deadAfter));
+            rig.stop().start();
+            rig.cluster.add(Role.WRITER);
+            rig.cluster.add(Role.OBJECT_LOG);
+            rig.assertWaitsFor("only they may know");
+
+            rig.cluster.keepOff(List.of());
+            rig.cluster.reboot("coordinator-1");
+            rig.assertWaitsFor(NOTED);
+        }
+    }
+
     @Test
-    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
-    void aShardWaitsWhileTheOnlyWitnessStaysDown() {
-        Rig rig = new Rig(BROKERS, 3);
+    void aShardWaitsForEmptiedWitnessesThroughTheirRestartsUntilOneIsDeclaredLost() {
+        Rig rig = new Rig(BROKERS, 3, 2);
         rig.kill(rig.cluster.names(Role.METADATA, Role.COORDINATOR, Role.OBJECT_LOG));
         rig.writeAndLoseEveryCopy();
-        rig.cluster.keepOff(List.of("writer-1"));
+        StoppedCluster stopped = rig.stop();
+        rig.cluster.names(Role.WRITER, Role.INDEXER).forEach(stopped::wipe);
+        stopped.start();
+        rig.assertWaitsFor("indexer-1 (emptied), indexer-2 (emptied), writer-1 (emptied)");
         rig.stop().start();
-        rig.cluster.add(Role.WRITER);
+        rig.assertWaitsFor("'declare-lost'");
 
-        rig.assertWaitsFor("writer-1");
+        rig.kill(List.of("indexer-1"));
+        long run = rig.cluster.state().members().get("indexer-1").incarnation();
+        rig.scene.world.await(rig.scene.clients.commit(new MemberCommand.Judge("indexer-1", run, Liveness.LOST)));
+        rig.scene.until("the shard is open", () -> rig.scene.shard(0).isOpen());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void disksThatWereReplacedLongAgoHoldNoShard(String backend) {
+        Rig rig = new Rig(backend, 3, 2);
+        rig.replaced.clear();
+        for (String name : rig.cluster.names(Role.INDEXER)) {
+            rig.kill(List.of(name));
+            rig.cluster.start(name, new SimDisk(rig.scene.world.random()));
+        }
+        rig.scene.runMillis(15_000);
+        StoppedCluster stopped = rig.stop();
+        rig.cluster.names(Role.WRITER, Role.COORDINATOR, Role.OBJECT_LOG).forEach(stopped::wipe);
+        stopped.start();
+
+        assertThat(rig.scene.call(0).await().position()).isEqualTo(1);
+    }
+
+    /** Every node answers, with just what it would hold had the write never been sent. */
+    @Test
+    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
+    void aShardWaitsWhenEveryWitnessHasAnOldDisk() {
+        Rig rig = new Rig(BROKERS, 3);
+        rig.kill(rig.cluster.names(Role.METADATA));
+        rig.cluster
+                .names(Role.WRITER, Role.COORDINATOR, Role.OBJECT_LOG)
+                .forEach(name -> rig.replaced.put(name, rig.cluster.backUp(name)));
+        rig.writeAndLoseEveryCopy();
+        rig.stop().start();
+
+        rig.assertWaitsFor("");
     }
 
     @Test
@@ -157,7 +232,12 @@ class WitnessTest {
     @Test
     void witnessesThatWereSilentLongAgoAreWaitedForAgain() {
         Rig rig = new Rig(BROKERS, 3);
-        Wires.Rule outage = rig.scene.world.wires().drop(message -> message.request() instanceof Witness.Note);
+        // The stand-ins have no lasting disks, so they are enough only once the members are found silent.
+        Wires.Rule outage = rig.scene
+                .world
+                .wires()
+                .drop(message -> message.request() instanceof Witness.Note
+                        && message.to().startsWith("metadata"));
         rig.scene.call(0).await();
         rig.scene.runMillis(20_000);
 
@@ -193,10 +273,11 @@ class WitnessTest {
         assertThat(rig.scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
     }
 
-    @Test
-    void othersStandInForFullDisks() {
-        Rig rig = new Rig(BROKERS, 1);
-        for (String name : rig.cluster.names(Role.METADATA, Role.WRITER)) {
+    @ParameterizedTest
+    @CsvSource({"1, writer-1", "1, metadata-1", "3, writer-1|metadata-1", "3, metadata.*"})
+    void othersStandInForFullDisks(int members, String full) {
+        Rig rig = new Rig(BROKERS, members);
+        for (String name : rig.matching(full)) {
             SimDisk folder = rig.cluster.witnessFolder(rig.cluster.node(name).disk());
             folder.list().forEach(folder::loseFile);
             folder.setCapacity(0);
@@ -209,7 +290,7 @@ class WitnessTest {
 
     @ParameterizedTest
     @ValueSource(strings = {BROKERS, OBJECTS})
-    void aTakeoverNeedsNoWitnessButMostMembers(String backend) {
+    void aTakeoverNeedsNoWitnessButMostMembersAndTheWriters(String backend) {
         Rig rig = new Rig(backend, 3);
         rig.scene
                 .world

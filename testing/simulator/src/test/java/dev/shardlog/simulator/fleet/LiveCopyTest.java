@@ -11,6 +11,7 @@ import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -188,7 +189,8 @@ class LiveCopyTest {
     @Test
     @KnownBug(id = "loss-858", failsWith = "acknowledged in the bucket that was left")
     void norDoesOneThatWasCutOff() {
-        List<String> apart = writerAndService();
+        List<String> apart = new ArrayList<>(writerAndService());
+        apart.addAll(scene.cluster.names(Role.COORDINATOR)); // A write needs a quorum of witnesses.
         isolate(apart);
         startTheOthersOnACopy(apart);
 

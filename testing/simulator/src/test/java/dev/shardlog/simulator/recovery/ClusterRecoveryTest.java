@@ -153,6 +153,19 @@ public final class ClusterRecoveryTest {
     }
 
     @Test
+    void emptiedWitnessesThatAreNamedAsLostCostNoGap() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.call(0).await();
+        scene.runMillis(3000);
+        StoppedCluster stopped = losing(scene, Role.METADATA, Role.WRITER);
+        assertRefuses(scene, stopped, NO_LOSS, "writer-1", "are empty", "--lost");
+
+        stopped.recover(new Declarations(Set.copyOf(scene.cluster.names(Role.WRITER)), Set.of(), false));
+        start(scene, stopped);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+    }
+
+    @Test
     void manyShardsTakeWritesWithinAMinuteOfLosingEveryDisk() {
         Scene scene = new Scene(256, OBJECTS);
         scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);

@@ -11,6 +11,7 @@ import static dev.shardlog.simulator.recovery.ClusterRecoveryTest.withShortReten
 import static dev.shardlog.simulator.recovery.ClusterRecoveryTest.writeAcrossSwitchesAndWait;
 import static dev.shardlog.simulator.recovery.ClusterRecoveryTest.written;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ConsumerCommand;
@@ -24,7 +25,6 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.StoppedCluster;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -196,8 +196,7 @@ final class OldBrokerDisksTest {
     }
 
     @Test
-    @KnownBug(id = "loss-20", failsWith = "the next position")
-    void aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted() {
+    void aFallbackKeepsItsPositionsWhenEveryWitnessIsGone() {
         Scene scene = written(OBJECTS, 0);
         Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
         SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
@@ -205,7 +204,9 @@ final class OldBrokerDisksTest {
         StoppedCluster stopped = losing(scene, Role.METADATA, Role.COORDINATOR, Role.WRITER, Role.OBJECT_LOG);
         rewind.accept(stopped);
         outage.lift();
-        stopped.recover(NO_LOSS);
+        assertThatThrownBy(() -> stopped.recover(NO_LOSS))
+                .hasMessageContainingAll("writer-1", "are empty", "--accept-loss");
+        stopped.recover(ANY_LOSS);
         start(scene, stopped);
         assertThat(scene.open(0).start()).as("the next position").isGreaterThan(1);
     }
