@@ -154,14 +154,23 @@ public final class Archiver {
                 : !self.up() && RestartNotice.since(state, self) > 0;
     }
 
-    /** Whether an answer, the holder of a producer's name, an added broker or a service's first write may be waiting. */
+    /** Whether an answer, the holder of a producer's name, an added broker or a service's first write may be waiting, or a shard has an heir. */
     private boolean isAwaited(ClusterState state, ArchiveState archived) {
         return stored == null
                 || !archived.covers(Math.max(ArchiveState.namesVersion(state), ArchiveState.debt(state)))
                 || !stored.state().values(ProducerName.PREFIX).equals(state.values(ProducerName.PREFIX))
                 || !stored.state().history().equals(state.history())
                 || !AddedBrokers.waiting(state).isEmpty()
-                || !incarnations(stored.state()).equals(incarnations(state));
+                || !incarnations(stored.state()).equals(incarnations(state))
+                || !openEpochs(stored.state()).equals(openEpochs(state));
+    }
+
+    /** Until the archive has an heir's first link, only disks know where its predecessor's writes end. */
+    private static List<Integer> openEpochs(ClusterState state) {
+        return state.shards().stream()
+                .map(shard -> shard.chain().open())
+                .map(open -> open == null ? 0 : open.id().epoch())
+                .toList();
     }
 
     private static List<Long> incarnations(ClusterState state) {
