@@ -56,7 +56,6 @@ import dev.shardlog.writer.shard.OwnedShard;
 import dev.shardlog.writer.shard.OwnedShards;
 import dev.shardlog.writer.tail.TailCache;
 import dev.shardlog.writer.tail.TailServer;
-import dev.shardlog.writer.takeover.ArchivedStarts;
 import dev.shardlog.writer.takeover.OrderKeeper;
 import dev.shardlog.writer.takeover.TailProbe;
 import dev.shardlog.writer.takeover.Takeovers;
@@ -112,7 +111,6 @@ public final class Writer {
     private final TailServer tails;
     private final TailProbe sightings;
     private final WitnessRounds witnesses;
-    private final ArchivedStarts starts;
     private final Beat beat;
     private final Trigger flush;
     private final Trigger steer;
@@ -153,7 +151,6 @@ public final class Writer {
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new TailProbe(loop, network, shards);
         this.witnesses = new WitnessRounds(loop, network, metadata, presence.name(), own);
-        this.starts = new ArchivedStarts(metadata, witnesses::add);
         this.tables = new TableBudget(shards, tuning.tableBytes());
         this.takeovers = new Takeovers(
                 loop,
@@ -380,7 +377,7 @@ public final class Writer {
 
         @Override
         public void needsWitness(ShardLog log, long position) {
-            starts.add(log, position);
+            witnesses.add(log, position);
         }
 
         @Override
