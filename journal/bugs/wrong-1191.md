@@ -7,7 +7,7 @@ Then every broker's disk and the metadata were lost, before the archive had the 
 
 **Cause.** A rebuild takes the highest epoch that it finds, and nothing of the heir's was left.
 
-**Why no fix.** Had the link won, the same three writes would have been acknowledged, and the bucket, the archive and the wiped disks would hold the same bytes. Dropping them would lose acknowledged writes in that history.
+**Why no rebuild can tell.** Had the link won, the same three writes would have been acknowledged, and the bucket, the archive and the wiped disks would hold the same bytes. Dropping them would lose acknowledged writes in that history.
 
 **Narrowed.** A note now says where its epoch began, and a rebuild first asks the witnesses. If one knows of a write in a later epoch than any that is found, all from that epoch's start on is dropped.
 What remains needs every witness of the heir's writes to be gone, old or silent for that poll too: the heir's disk, and those of most members or the stand-ins. Notes of 0.6.0 name no start.
@@ -21,3 +21,23 @@ Three of four brokers, two members and every writer then lost their disks, and t
 
 The simulator demanded there what cannot be had, so any change that moved its events could fail it. `GapWatch` now excuses just this: the positions from a later owner's start on, when none of its segments is found and no disk has a note of its epoch.
 A second reader, a model, found the first form of that too wide in three ways, which are closed. A note that was never stored would still be excused; `DeposedCutTest` guards that.
+
+## An heir that waits for the bucket
+
+The proof above assumes that an heir may acknowledge before the bucket knows of its start. So an heir on brokers was made to release nothing until the archive had its first link. The commits are "Hold an heir's releases until the archive has its start" and the next, which takes it out.
+These are medians of seven simulated runs in three zones, with a bucket as slow as S3, in ms.
+
+| | Before | Archived at once | The heir waits for that |
+|---|---|---|---|
+| From a writer's death to the heir's first acknowledgement | 375 | 352 | 506 |
+| The same for a zone's | 652 | 651 | 769 |
+| The same for a planned move | 13 | 13 | 229 |
+| From the heir's link until the archive has it, after a writer's death | 975 | 119 | 163 |
+
+**Not kept.** Every failover and every step of a rolling restart pays a PUT, and one ordinary fault may cost no more than it did. In an outage of the bucket takeovers would have to stop, though brokers are there to ride those out, and a zone can hold both a writer and a lone bundled store.
+A wait with a time limit would pay the same, and leave the bug in just those outages, where its window is longest.
+
+The PUT cannot be hidden or spared. It cannot begin before the seal, which finds the start. And an heir cannot know that it is needless: a writer that is deposed unheard may cut to objects afterwards, and any broker that missed the seal may hold a write beyond the end.
+
+**Kept.** The archive takes an heir's link at once (`DeposedCutTest.anHeirsStartIsArchivedAtOnce`). With a sound bucket, the disks must now be lost within about 0.1 s of the takeover, not 1 s. That costs up to one more object for each round of takeovers.
+A rebuild also hears more witnesses, since [a write needs a quorum of them](loss-20.md#silent-and-emptied-witnesses). The simulator's excuse stays, and so does the expected failure.
