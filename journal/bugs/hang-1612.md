@@ -20,6 +20,6 @@ Each verdict was true of the writes: one had waited 0.8 s, and brokers answered 
 If it still answers knocks itself, it is now left only once a trial append on the other has taken under half as long. That replaces the rule that a silent backend needs no comparison. The trial begins at 275 ms, so a dead one is left as soon as before, unless the trial is unlucky.
 It costs a PUT for each writer and stall, and a stall of over 2 s still moves shards.
 
-**Open.** A store that alone stalls for over half a second looks like a dead one, which must be left before a write has waited 1 s. No rule can have both. The shards return after 5 s, and no write fails.
+**Open,** as [hang-2591](hang-2591.md). A store that alone stalls for over half a second looks like a dead one, which must be left before a write has waited 1 s. The shards return after 5 s, and no write fails.
 
 **Tests.** `LeadInTest.noShardMovesToATargetOnlyToLeaveItWhileItWarmsUp` and `norToOneThatIsSilentWhileItWarmsUp`, and `FallbackTest.aStallThatBothBackendsShareMovesNoShard`.

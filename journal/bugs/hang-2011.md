@@ -15,4 +15,4 @@ On many machines gets waited in just the seconds in which those shards had no wr
 
 Its eight JVMs start on the others' cores there.
 
-**Test.** `StarvedWritersTest.aZonesReturnKeepsNoWriteWaiting` is expected to fail. The queries have none.
+**Test.** `StarvedWritersTest.aZonesReturnKeepsNoWriteWaiting` is expected to fail, also with hang-1615's fix: it freezes each writer just as its first shard comes, and a freeze is found only after 400 ms. The queries have none.

@@ -5,6 +5,8 @@
 **Cause.** The limit grows only from a usual wait of 183 ms, and such a store has about 165. So a first PUT of 550 ms looks like a dead store, and a later write of 800 ms like a brownout.
 That is the rest of [hang-1612](hang-1612.md): the rules that answer every write within 1 s leave such a store at its first straggler.
 
+**Tried.** A backend's first writes got 800 ms in place of 550. The failing seed still fell back, and a store that is slow from the start was no longer left. It was dropped.
+
 **Not built.** The lead-in's rounds could set the first limit. But cold rounds would then delay the verdict on a dead store, and the later straggler would remain.
 
-**Tests.** `StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` and `aStoreThatIsAlwaysSlowIsKept` show it by their draws. The first failed for 2 of 24 seeds before this release's changes to fallbacks, and for 6 of 24 with an early form of them.
+**Tests.** `FallbackTest.aStoreThatStallsOnceForLessThanASecondIsKept` is expected to fail. `StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` and `aStoreThatIsAlwaysSlowIsKept` show it by their draws. The first failed for 2 of 24 seeds before this release's changes to fallbacks, and for 6 of 24 with an early form of them.

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -162,6 +163,21 @@ class FallbackTest {
                 .allSatisfy(writer ->
                         assertThat(scene.cluster.condition(writer).figures()).containsEntry("fallbacks", 0L));
         assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
+    @KnownBug(id = "hang-2591", failsWith = "fallbacks")
+    void aStoreThatStallsOnceForLessThanASecondIsKept() {
+        Scene scene = new Scene(1, OBJECTS);
+        scene.clients.pipeline(Duration.ofMillis(20), ProducerOptions.DEFAULT);
+        scene.runMillis(2000);
+        var stall = scene.cluster.bucket().hold(call -> true);
+        scene.runMillis(700);
+        stall.lift();
+        scene.runMillis(500);
+        assertThat(scene.cluster.condition(scene.owner(0)).figures().get("fallbacks"))
+                .as("fallbacks")
+                .isZero();
     }
 
     @Test
