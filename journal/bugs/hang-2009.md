@@ -9,7 +9,7 @@
 | `cold-indexer.json` on 14 cores of a busy host; 15 s are required | The loan | After the empty disk | After the pause | Failed queries |
 |---|---|---|---|---|
 | Before | 100 MB/s | 32 s | 32 s | None |
-| After, two runs | 290 MB/s | 10.6, 10.3 s | 7.9, 5.5 s | None |
+| After, three runs | 290 MB/s | 10.6, 10.3, 9.8 s | 7.9, 5.5, 6.2 s | None |
 
 The first row ran without the class archive, which is worth some seconds after the empty disk. So did a short run of the fix, which took 22 s while the host stole much: the start and the warm-up alone took 21.
 
