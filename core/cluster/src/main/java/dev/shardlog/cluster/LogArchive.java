@@ -53,17 +53,34 @@ public final class LogArchive {
                         .anyMatch(service -> service.backend().equals(BACKEND) && !state.isLeaving(service.name()));
     }
 
-    /** Whether the last service has left, and it falls to this indexer to delete what the services had stored. */
-    public static boolean isSweptBy(ClusterState state, String indexer) {
-        List<Member> services = state.members().values().stream()
-                .filter(member -> member.backend().equals(BACKEND))
+    /**
+     * The backends whose last service has left, and for which it falls to this node to delete what the services had stored. Indexers
+     * share the archive's folder, so they sweep that. Any other falls to the coordinators.
+     */
+    public static List<String> sweptBy(ClusterState state, String node) {
+        return state.backends().values().stream()
+                .filter(spec -> spec.servedBy() == Role.OBJECT_LOG)
+                .map(BackendSpec::name)
+                .filter(backend -> isOrphaned(state, backend)
+                        && state.members(sweeperOf(state, backend)).stream()
+                                .filter(Member::up)
+                                .limit(1)
+                                .anyMatch(first -> first.name().equals(node)))
                 .toList();
-        return !services.isEmpty()
-                && services.stream().allMatch(service -> state.hasLeft(service.name()))
-                && state.members(Role.INDEXER).stream()
-                        .filter(Member::up)
-                        .limit(1)
-                        .anyMatch(first -> first.name().equals(indexer));
+    }
+
+    private static boolean isOrphaned(ClusterState state, String backend) {
+        List<Member> services = state.members().values().stream()
+                .filter(member -> member.backend().equals(backend))
+                .toList();
+        return !services.isEmpty() && services.stream().allMatch(service -> state.hasLeft(service.name()));
+    }
+
+    private static Role sweeperOf(ClusterState state, String backend) {
+        return backend.equals(BACKEND)
+                        && !state.settings().expected(Role.INDEXER).isEmpty()
+                ? Role.INDEXER
+                : Role.COORDINATOR;
     }
 
     /**

@@ -322,7 +322,7 @@ public final class SimCluster {
         heaps.put(name, parts.heap);
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members, releases.of(name)));
-            case COORDINATOR -> parts.startCoordinator();
+            case COORDINATOR -> parts.startCoordinator(strayBuckets.getOrDefault(name, bucket), root);
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG ->

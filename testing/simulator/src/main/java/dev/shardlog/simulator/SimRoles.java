@@ -39,6 +39,7 @@ import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.cleanup.OrphanSweeper;
+import dev.shardlog.objectlog.cleanup.OrphanedBackends;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
@@ -104,8 +105,27 @@ public final class SimRoles {
         return member;
     }
 
-    void startCoordinator() {
-        var _ = new Coordinator(node, network, metadata, presence, backends, reader(Duration.ZERO)::tails);
+    void startCoordinator(SimBucket bucket, String root) {
+        OrphanedBackends orphans = new OrphanedBackends(
+                node,
+                () -> LogArchive.sweptBy(metadata.state(), node.name()),
+                backend -> new OrphanedBackends.Folder(
+                        new RecoverableBucket(
+                                node,
+                                metadata,
+                                bucket.view(node, folderOf(root, backend)),
+                                presence,
+                                ObjectLog.DATA_PREFIX,
+                                null),
+                        new BackendRegistry(metadata, backend),
+                        BucketRecord.ofBackend(metadata, backend)::read));
+        metadata.onChange(orphans::update);
+        var _ = new Coordinator(
+                node, network, metadata, orphans.reporting(presence), backends, reader(Duration.ZERO)::tails);
+    }
+
+    private static String folderOf(String root, String backend) {
+        return root + (backend.equals(SimCluster.OBJECTS) ? "" : backend + "/");
     }
 
     /**
@@ -137,7 +157,7 @@ public final class SimRoles {
         CheckedBucket checked = new CheckedBucket(
                 node,
                 network,
-                bucket.view(node, root + (backend.equals(SimCluster.OBJECTS) ? "" : backend + "/")),
+                bucket.view(node, folderOf(root, backend)),
                 presence,
                 new BucketUse(
                         record,
@@ -197,7 +217,7 @@ public final class SimRoles {
                 node,
                 recoverable,
                 new BackendRegistry(metadata, SimCluster.OBJECTS),
-                () -> LogArchive.isSweptBy(metadata.state(), node.name()));
+                () -> LogArchive.sweptBy(metadata.state(), node.name()).contains(LogArchive.BACKEND));
         var _ = new Indexer(
                 node,
                 network,

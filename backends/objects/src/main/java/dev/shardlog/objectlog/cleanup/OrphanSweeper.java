@@ -52,12 +52,16 @@ public final class OrphanSweeper {
 
     /** Returns the same node, whose reports also tell of a sweep that keeps failing. */
     public Presence start(Presence presence) {
-        repeat();
-        return presence.reportingTo(condition -> presence.report(condition.with(Map.of(), failures.problems())));
+        start();
+        return presence.reportingTo(condition -> presence.report(condition.with(Map.of(), problems())));
     }
 
-    private void repeat() {
-        loop.schedule(PAUSE, () -> loop.after(isDue.getAsBoolean() ? round() : Done.now(), this::repeat));
+    List<String> problems() {
+        return failures.problems();
+    }
+
+    void start() {
+        loop.schedule(PAUSE, () -> loop.after(isDue.getAsBoolean() ? round() : Done.now(), this::start));
     }
 
     private CompletableFuture<?> round() {

@@ -5,9 +5,11 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
@@ -98,12 +100,12 @@ class DeletedWordTest {
         sender.node().kill();
     }
 
-    private static void removeTheService(JobScene scene) {
-        commit(scene, new MemberCommand.Dismiss(SERVICE));
+    private static void remove(JobScene scene, String service) {
+        commit(scene, new MemberCommand.Dismiss(service));
         scene.world.runUntil(
                 Duration.ofMinutes(1),
                 "it has left",
-                () -> scene.cluster.state().hasLeft(SERVICE));
+                () -> scene.cluster.state().hasLeft(service));
         scene.cluster.turnOffRemoved();
     }
 
@@ -147,7 +149,7 @@ class DeletedWordTest {
         JobScene scene = sceneOn(BROKERS, 2, RETENTION);
         plant(scene);
         scene.world.runFor(Duration.ofSeconds(3));
-        removeTheService(scene);
+        remove(scene, SERVICE);
         assertThat(holders(scene)).anyMatch(key -> key.startsWith(Keys.SPARES));
         delete(scene);
 
@@ -163,7 +165,6 @@ class DeletedWordTest {
     }
 
     @Test
-    @KnownBug(id = "security-2003", failsWith = "the spare packs of a write that cleanup has passed")
     void itLeavesTheSparePacksOfTheLastServiceInAClusterWithoutIndexers() {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, RETENTION), BROKERS);
         scene.allowCleanup();
@@ -184,6 +185,57 @@ class DeletedWordTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itLeavesAnAddedBackendWhoseLastServiceDiedIfItsFolderHasTheLabel(boolean labelled) {
+        JobScene scene = sceneOn(BROKERS, 1, RETENTION);
+        String service = scene.cluster.add(Role.OBJECT_LOG, "east");
+        plantAndDeleteOnEast(scene, service);
+        assertThat(holders(scene)).anyMatch(key -> key.startsWith("east/"));
+        if (!labelled) {
+            scene.cluster.bucket().keys("east/" + BucketLabel.PREFIX).forEach(scene.cluster.bucket()::lose);
+        }
+        remove(scene, service);
+
+        if (labelled) {
+            expectErased(scene, () -> {});
+        } else {
+            scene.world.runFor(Duration.ofMinutes(3));
+            assertThat(holders(scene)).anyMatch(key -> key.startsWith("east/"));
+            assertThat(problems(scene)).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "security-2003", failsWith = "the objects in its own bucket")
+    void itLeavesTheOwnBucketOfAnAddedBackendWhoseLastServiceDied() {
+        JobScene scene = sceneOn(BROKERS, 1, RETENTION);
+        SimBucket own = scene.cluster.otherBucket();
+        String service = scene.cluster.add(Role.OBJECT_LOG, "east");
+        scene.cluster.setBucket(service, own);
+        scene.cluster.reboot(service);
+        plantAndDeleteOnEast(scene, service);
+        assertThat(own.objects().values()).anyMatch(DeletedWordTest::has);
+        remove(scene, service);
+
+        scene.world.runFor(BOUND);
+
+        assertThat(own.objects().values()).as("the objects in its own bucket").noneMatch(DeletedWordTest::has);
+    }
+
+    /** The service dies before it can clean up. */
+    private static void plantAndDeleteOnEast(JobScene scene, String service) {
+        scene.cluster.awaitGreen();
+        scene.switchTo("east");
+        scene.world.runFor(STEP);
+        plant(scene);
+        scene.switchTo(BROKERS);
+        scene.cluster.awaitGreen();
+        scene.cluster.node(service).kill();
+        delete(scene);
+        runUntil(scene, () -> !scene.cluster.state().isInUse("east"), () -> {});
+    }
+
     @Test
     void itLeavesTheSharedObjectsOfTheLastServiceThoughThatDied() {
         JobScene scene = sceneOn(OBJECTS, 1, RETENTION);
@@ -194,7 +246,7 @@ class DeletedWordTest {
         delete(scene);
         runUntil(scene, () -> !scene.cluster.state().isInUse(OBJECTS), () -> {});
         assertThat(holders(scene)).anyMatch(key -> key.startsWith("log/"));
-        removeTheService(scene);
+        remove(scene, SERVICE);
 
         expectErased(scene, () -> {});
     }

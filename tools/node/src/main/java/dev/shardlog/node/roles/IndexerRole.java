@@ -65,8 +65,9 @@ final class IndexerRole {
                         host.loop(),
                         bucket,
                         new BackendRegistry(host.metadata(), LogArchive.BACKEND),
-                        () -> LogArchive.isSweptBy(
-                                host.metadata().state(), host.presence().name()))
+                        () -> LogArchive.sweptBy(
+                                        host.metadata().state(), host.presence().name())
+                                .contains(LogArchive.BACKEND))
                 .start(bucket.presence());
     }
 

@@ -4,7 +4,6 @@ import dev.shardlog.broker.store.PreciousBlocks;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.OrderlyStop;
-import dev.shardlog.coordinator.Coordinator;
 import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.metadata.PreciousLog;
 import dev.shardlog.node.DataFolder;
@@ -13,10 +12,8 @@ import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.objectstore.ObjectStore;
 import dev.shardlog.objectstore.PreciousObjects;
-import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.PreciousFiles;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +44,7 @@ public final class Roles {
     public static void start(Node node, Host main) {
         BiConsumer<Node, Host> assembly = switch (node.config().role()) {
             case METADATA -> MetadataRole::start;
-            case COORDINATOR -> Roles::startCoordinator;
+            case COORDINATOR -> CoordinatorRole::start;
             case WRITER -> WriterRole::start;
             case BROKER -> BrokerRole::start;
             case OBJECT_LOG -> ObjectLogRole::start;
@@ -62,13 +59,5 @@ public final class Roles {
                             main.loop(), main.metadata(), node.config().name()));
         }
         assembly.accept(node, main);
-    }
-
-    private static void startCoordinator(Node node, Host host) {
-        host.build(() -> {
-            Backends backends = new Backends(host);
-            LogReader log = new LogReader(host.loop(), host.network(), host.metadata(), backends, Duration.ZERO);
-            return new Coordinator(host.loop(), host.network(), host.metadata(), host.presence(), backends, log::tails);
-        });
     }
 }
