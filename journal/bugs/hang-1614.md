@@ -21,7 +21,7 @@ That was the unmeasured cost of [hang-7's fix](hang-7.md#a-roll-whose-commit-is-
 
 At first every slow takeover guessed. After a lost zone that added to the busiest heir's work, and took `SlowNodesTest` just past its 2 s. Only one whose servers still run does now.
 
-`three-failures.json` then took 4.3 s on 14 cores. Two runs beside other loads, whose writes took 0.3 s before any fault, had 5.2 and 5.6 s.
+`three-failures.json` then took 4.3 and 4.2 s on 14 cores. Two runs beside other loads, whose writes took 0.3 s before any fault, had 5.2 and 5.6 s.
 
 **Cost.** One more seal for such a takeover, and 17 bytes in one block. A roll has another id if the shard has lent one to a probe or a lead-in since its last link, and then pays twice. So does any below level 6.
 
