@@ -49,9 +49,12 @@ def recoveries(trial):
         spoil, broker = rng.choice([cluster.wipe, cluster.restore]), faults.any_node(trial, "broker")
         with trial.fault(f"recovery: after a {spoil.__name__} of the metadata, without the disk of {broker}"):
             cluster.kill(*cluster.of())
-            for node in [broker, *rng.sample(cluster.of("indexer"), rng.randint(0, 2))]:
+            indexers = rng.sample(cluster.of("indexer"), rng.randint(0, 2))
+            for node in [broker, *indexers]:
                 cluster.wipe(node)
-            recover(trial, spoil)
+            # Two indexers and the members can be all the witnesses of a write, so an operator has to give them up.
+            lost = indexers if len(indexers) > 1 else []
+            recover(trial, spoil, *(f"--lost={node}" for node in lost))
     trial.finish(cleanup=False)
 
 
