@@ -96,7 +96,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Changing members](changing-members.md) | The metadata's members change one at a time, while it runs |
 | [The peak's budget](peak-budget.md) | Every timing of the whole cluster, by kind of thread |
 | [One plan of the heap](heap-plan.md) | One class has every role's shares, and the smallest heap limits the fields |
-| [Telling a copied folder from the original](copied-folders.md) | A member's folder records its stamp's birth time |
+| [Telling a copied folder from the original](copied-folders.md) | In 0.7.0 a member's folder recorded its stamp's birth time. The wait for the archive has replaced it |
 | [A side loop for a member's witness](side-loop.md) | Notes no longer share a thread with Raft |
 | [Compiler profiles from a training run](trained-profiles.md) | 0.7.0's nodes could start with what a run of the whole had taught the compiler |
 | [A warm start without profiles](warm-start.md) | Writers and object logs rehearse a switch. It replaces the profiles, which no operator got |
@@ -168,6 +168,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [What indexers send to the disk](merge-bytes.md) | Fewer large merges, later write-back, and changed rows as deltas |
 | [An indexer's cores at the peak](indexing-cost.md) | Cheaper inverting and merging, and why text showed late |
 | [A copy that wakes far behind](waking-far-behind.md) | It takes a peer's files or the snapshot |
+| [Synced checkpoints](synced-checkpoints.md) | A copy reopens its own files after a power loss |
 | [Points as one column of numbers](points.md) | Nearby searches, timed beside OpenSearch's |
 | [A reload that keeps live prices](reload.md) | The writes since the file are logged again, each once |
 | [Telling the cluster's writes from clients'](derived-writes.md) | One function says which writes a reload repeats |
@@ -223,6 +224,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The storefront at full size](full-size.md) | What 720 cores hold, what faults cost there, and where the cores go |
 | [Where the time goes at full size](where-the-time-goes.md) | Each phase beside its limit, and why the last machines were last |
 | [The peak in 0.8.0](full-size-0.8.md) | The same tables before and after its work on speed, and what stands in the way |
+| [Faults at the brief's number of nodes](faults-at-full-size.md) | Power losses on 197 nodes, and the storm of searches that kept them from ending |
 | [The scenarios of overload, on four cores](overload-on-four-cores.md) | What each showed |
 | [Running in containers](containers.md) | Who says that a cluster is new, probes, handing over, limited tokens, and why erasure waits |
 | [Witnesses](witnesses.md) | Which disks note a shard's end, and what that costs |

@@ -42,7 +42,7 @@ A further tester followed these, and four from the checks of 0.7.0. Its fixes ha
 | An earlier reload's rows undo a later one | Real. Fixed, [loss-2543](bugs/loss-2543.md) |
 | A short header of CSV is taken for a title | Real. Fixed but for two shapes, [loss-2544](bugs/loss-2544.md) |
 | A bucket's file echoes part of a secret | Real. Fixed, [security-2545](bugs/security-2545.md) |
-| The Java client's `call` fails a long poll | Real, and open (hang-2546): a poll with `wait=40s` fails. `read` is not affected |
+| The Java client's `call` fails a long poll | Real, and fixed ([hang-2611](bugs/hang-2611.md)): a poll with `wait=40s` failed. `read` is not affected |
 | `promote` of a mirror that was turned off | True by reading. It now says that it cannot stop such a cluster, [wrong-2547](bugs/wrong-2547.md) |
 | An empty lenient `match` | Real, for a text. Fixed, [wrong-2549](bugs/wrong-2549.md). `match_bool_prefix` also takes options there that OpenSearch refuses, and that stays |
 | `roll --force` takes a passing "no" for final | Fixed already, [hang-2480](bugs/hang-2480.md) |
