@@ -1,16 +1,20 @@
-# hang-640: one rotten spare pack stops a recovered cluster, and `--accept-loss` cannot free it
+# hang-640: one rotten spare pack stopped a recovered cluster, and `--accept-loss` could not free it
 
-**Open.** **Found by** a tester, a model, on real processes.
+**Fixed** in 0.8.0, from `set format=latest` on. **Found by** a tester, a model, on real processes.
 
-**How it shows.** A bit flips in a spare pack that is not its segment's last, and that no snapshot covers. Then every disk is lost.
-After `recover --accept-loss`, writes and searches get 503. Another run changes nothing.
+**How it showed.** A bit flips in a spare pack that is not its segment's last, and that no snapshot covers. Then every disk is lost.
+After `recover --accept-loss`, writes and searches got 503. Another run changed nothing.
 
-**Cause.** The rebuild reads only the last pack, and takes the whole segment. Neither an indexer nor a takeover can pass the block, and all writes wait for the indexers.
-No `Shortfall` is recorded, so the next `recover` knows of no loss.
+**Cause.** The rebuild read only the last pack, and took the whole segment. Neither an indexer nor a takeover could pass the block, and a chain could not express a gap inside a segment.
 
-**Tests.** `RottenPacksTest.aLostBlockThatTheIndexersNeedBecomesAGap` and `aLostBlockThatTheTakeoverNeedsBecomesAGap`, both expected to fail. They require that the sound writes after the block are kept.
+**Fix.** After `recover --accept-loss`, each takeover has the object log read what the indexers will replay, and on a failure what it replays itself (`DamageSurvey`).
+What the bucket answers to lack, or has damaged, becomes a [hole](../holes.md). The table of producers is rebuilt across it. This holds for spare packs and for the log on objects, and also if the metadata is whole, so a cluster that is stuck already gets out by one more run.
 
-**A rejected draft,** never run, ended the segment before the block. That gives up every sound write in the rest of the segment.
-A fix needs a gap inside a segment, which a chain cannot express, and a producer table that is rebuilt across it.
+If the only checkpoint is lost, the writes are kept and earlier producers are refused. A segment that the archive lacks, and whose opening is lost, has no known place, and is given up whole.
 
-**Fixed in part.** The second `recover` printed "Every acknowledged write is kept", although it reads no log. It now says that no loss is known, and that the log has not been read.
+**Cost.** After such a recovery, a shard opens only once its log since the snapshot has been read. This was not timed. An indexer whose disk had the lost write is rebuilt without it.
+A bucket that answers for an object only with errors keeps the shard waiting, since that proves no loss.
+
+**A rejected draft** ended the segment before the block. That gives up every sound write in the rest of the segment.
+
+**Tests.** `RottenPacksTest` (the two tests `aLostBlockThat…BecomesAGap` failed before) and `HolesTest`. The fix was run only in the simulator.

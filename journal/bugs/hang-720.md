@@ -12,6 +12,6 @@
 
 **Wrong guess.** Deleting the objects was not enough for a test: the service stored them again from memory.
 
-**Left.** If no indexer has the lost part, the wait has a reason but no end: [hang-775](hang-775.md).
+If no indexer has the lost part, see [hang-775](hang-775.md).
 
 **Tests.** `AcceptedLossTest`.

@@ -9,6 +9,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Fitness;
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Missing;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.PutPace;
 import dev.shardlog.loglet.Registry;
@@ -23,6 +24,8 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.AskFitness;
+import dev.shardlog.objectlog.service.ServiceMessages.FindMissing;
+import dev.shardlog.objectlog.service.ServiceMessages.FoundMissing;
 import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
@@ -210,6 +213,21 @@ public final class ObjectBackend implements Backend {
         return isRemoved()
                 ? CompletableFuture.completedFuture(List.of())
                 : search(new SurveySpares(shard, left)).thenApply(Survey::segments);
+    }
+
+    @Override
+    public CompletableFuture<List<Missing>> findMissing(
+            SegmentId segment, Placement placement, long offset, long limit) {
+        Placement.Holder holder = placement.holders().getFirst();
+        return isRemoved()
+                ? CompletableFuture.completedFuture(List.of())
+                : new ObjectLoglet(segment, holder)
+                        .ask(
+                                new FindMissing(holder.incarnation(), segment, offset, limit),
+                                ServiceLink::works,
+                                loop.timings().storeRead(),
+                                1)
+                        .thenApply(FoundMissing::missing);
     }
 
     @Override

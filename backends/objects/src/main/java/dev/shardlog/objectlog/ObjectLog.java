@@ -19,6 +19,7 @@ import dev.shardlog.objectlog.catalog.Standby;
 import dev.shardlog.objectlog.cleanup.Cleaner;
 import dev.shardlog.objectlog.follow.Follower;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.read.DamageSurvey;
 import dev.shardlog.objectlog.read.Fetcher;
 import dev.shardlog.objectlog.read.LostObjects;
 import dev.shardlog.objectlog.read.SegmentReader;
@@ -28,6 +29,7 @@ import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.AskFitness;
 import dev.shardlog.objectlog.service.ServiceMessages.AwaitStored;
+import dev.shardlog.objectlog.service.ServiceMessages.FindMissing;
 import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.ProbeUploader;
 import dev.shardlog.objectlog.service.ServiceMessages.Progress;
@@ -117,6 +119,7 @@ public final class ObjectLog {
         network.serve(KeepSpare.class, this::keepSpare);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
+        network.serve(FindMissing.class, new DamageSurvey(context, reader, reads)::of);
         network.serve(ReadFollowed.class, new Follower(context, network, surveys::servesTakeover)::read);
         network.serve(
                 AwaitStored.class,

@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Hole;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
@@ -56,6 +58,23 @@ public sealed interface ChainCommand extends Command {
         @Override
         public void applyTo(Draft draft) {
             shards.forEach(found -> IdleTimes.store(draft, found));
+        }
+    }
+
+    /** An operator accepts the loss of writes inside segments. The shard is taken over again, which makes gaps of them. */
+    @Since(Hole.LEVEL)
+    @WireName("GiveUp")
+    record GiveUp(int shard, List<Hole> holes) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.changeShard(shard, before -> {
+                Chain chain = before.chain();
+                if (holes.stream().anyMatch(hole -> hole.epoch() != chain.epoch() + 1)) {
+                    throw Failure.retryable("shard " + shard + " has changed its writer meanwhile");
+                }
+                Chain holed = chain.withHoles(holes);
+                return holed.equals(chain) ? before : before.with(holed).ownedBy(before.owner());
+            });
         }
     }
 

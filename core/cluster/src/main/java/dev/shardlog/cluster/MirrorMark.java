@@ -93,14 +93,15 @@ public record MirrorMark(ClusterState state, List<Long> lengths, long asOfMicros
             length = length < segment.openingLength() ? 0 : length;
             Segment.End end = segment.end();
             segments.add(new Segment(
-                    segment.id(),
-                    segment.copy(),
-                    segment.backend(),
-                    segment.placement(),
-                    segment.start(),
-                    segment.extraBlocks(),
-                    length > 0,
-                    end == null ? null : new Segment.End(length, end.atMicros(), end.bytes())));
+                            segment.id(),
+                            segment.copy(),
+                            segment.backend(),
+                            segment.placement(),
+                            segment.start(),
+                            segment.extraBlocks(),
+                            length > 0,
+                            end == null ? null : new Segment.End(length, end.atMicros(), end.bytes()))
+                    .withHoles(segment.holes()));
         }
         return new Log(new Chain(chain.epoch(), chain.copies(), segments), length);
     }

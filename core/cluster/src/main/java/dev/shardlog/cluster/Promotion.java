@@ -50,16 +50,17 @@ public record Promotion(MirrorMark mark, Command.Create fresh) {
             Segment.End end = segment.end();
             long length = mark.lengthOf(segment);
             return new Segment(
-                    segment.id(),
-                    segment.copy(),
-                    LogArchive.BACKEND,
-                    Placement.SPARE,
-                    segment.start(),
-                    segment.extraBlocks(),
-                    length > 0,
-                    end == null
-                            ? new Segment.End(length, mark.asOfMicros(), 0)
-                            : new Segment.End(length, end.atMicros(), end.bytes()));
+                            segment.id(),
+                            segment.copy(),
+                            LogArchive.BACKEND,
+                            Placement.SPARE,
+                            segment.start(),
+                            segment.extraBlocks(),
+                            length > 0,
+                            end == null
+                                    ? new Segment.End(length, mark.asOfMicros(), 0)
+                                    : new Segment.End(length, end.atMicros(), end.bytes()))
+                    .withHoles(segment.holes());
         });
         Segment empty = Segment.open(
                 new SegmentId(shard.number(), chain.epoch(), 0),

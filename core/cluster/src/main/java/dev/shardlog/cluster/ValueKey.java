@@ -41,6 +41,8 @@ public enum ValueKey {
     EPOCH_STARTS("epoch-starts", Trait.OF_THESE_NODES),
     REFUSED_LINKS("refused-links/", Trait.OF_THESE_NODES),
     SHORTFALLS("shortfalls/", Trait.OF_THESE_NODES),
+    @Since(6)
+    ACCEPTED_RECOVERY("accepted-recovery", Trait.OF_THESE_NODES),
     LOST_WRITES("lost-writes", Trait.BOOKKEEPING),
 
     // Buckets

@@ -110,9 +110,10 @@ public record Chain(
 
     /** Those that end beyond a position. */
     private Stream<Gap> gapsAfter(long position) {
-        return IntStream.range(Math.max(1, countWhile(segment -> segment.start() <= position)), segments.size())
-                .mapToObj(this::gapBefore)
-                .filter(Objects::nonNull);
+        return IntStream.range(Math.max(0, countWhile(segment -> segment.start() <= position) - 1), segments.size())
+                .boxed()
+                .<Gap>mapMulti(this::gapsOf)
+                .filter(gap -> gap.to() > position);
     }
 
     /** How many writes lie from one position up to another, which is all positions but the gaps'. */
@@ -124,15 +125,44 @@ public record Chain(
     }
 
     public @Nullable Gap gapAt(long position) {
-        int next = countWhile(segment -> segment.start() <= position);
-        Gap gap = next == 0 || next == segments.size() ? null : gapBefore(next);
-        return gap != null && gap.contains(position) ? gap : null;
+        int index = countWhile(segment -> segment.start() <= position) - 1;
+        if (index < 0) {
+            return null;
+        }
+        List<Gap> near = new ArrayList<>();
+        gapsOf(index, near::add);
+        return near.stream().filter(gap -> gap.contains(position)).findFirst().orElse(null);
     }
 
-    private @Nullable Gap gapBefore(int index) {
-        long from = segments.get(index - 1).endPosition().orElse(Long.MAX_VALUE);
-        long to = segments.get(index).start();
-        return from < to ? new Gap(from, to) : null;
+    /** Those in a segment, and the one after it. */
+    private void gapsOf(int index, Consumer<Gap> found) {
+        Segment segment = segments.get(index);
+        for (Hole hole : segment.holes()) {
+            if (isGap(hole)) {
+                found.accept(hole.gap());
+            }
+        }
+        if (index + 1 < segments.size()) {
+            long from = segment.endPosition().orElse(Long.MAX_VALUE);
+            long to = segments.get(index + 1).start();
+            if (from < to) {
+                found.accept(new Gap(from, to));
+            }
+        }
+    }
+
+    private boolean isGap(Hole hole) {
+        return hole.epoch() <= segments.getLast().id().epoch();
+    }
+
+    /** Records holes for the next owner, in segments that no takeover reads. */
+    public Chain withHoles(List<Hole> holes) {
+        Chain changed = this;
+        for (Segment segment : beforeNewestCheckpoint()) {
+            Segment holed = segment.withHoles(holes);
+            changed = holed.equals(segment) ? changed : changed.with(holed);
+        }
+        return changed;
     }
 
     /**

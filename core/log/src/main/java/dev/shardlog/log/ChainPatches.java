@@ -2,7 +2,10 @@ package dev.shardlog.log;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.shardlog.runtime.Since;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +39,10 @@ public record ChainPatches(List<OfShard> patches) {
             List<Segment> announced,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Map<Integer, RebuildMark> rebuilds) {}
+            Map<Integer, RebuildMark> rebuilds,
+
+            @Since(Hole.LEVEL) @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Hole> holes) {}
 
     @JsonValue
     Packed pack() {
@@ -65,7 +71,10 @@ public record ChainPatches(List<OfShard> patches) {
                 List.copyOf(places.keySet()),
                 out.array(),
                 announced.isEmpty() ? null : announced,
-                rebuilds.isEmpty() ? null : rebuilds);
+                rebuilds.isEmpty() ? null : rebuilds,
+                patches.stream()
+                        .flatMap(each -> Hole.allIn(each.patch().changed().segments()).stream())
+                        .toList());
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -81,7 +90,7 @@ public record ChainPatches(List<OfShard> patches) {
             Chain changed = new Chain(
                     in.getInt(),
                     in.getInt(),
-                    PackedChain.read(shard, in.getInt(), packed.places(), in),
+                    PackedChain.read(shard, in.getInt(), packed.places(), packed.holes(), in),
                     announced.get(shard),
                     packed.rebuilds() == null ? null : packed.rebuilds().get(shard));
             patches.add(new OfShard(shard, new ChainPatch(dropped, changed)));

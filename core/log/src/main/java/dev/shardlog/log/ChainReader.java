@@ -31,7 +31,7 @@ public final class ChainReader {
     /** Returns consecutive batches from the one that covers {@code from}, which must lie below {@code until}. */
     public CompletableFuture<List<Batch>> read(Segment segment, long from, long until, int maxBytes) {
         require(segment.start() <= from && from < until, "a read lies inside its segment");
-        return blocks(segment, segment.offsetOf(from), segment.offsetOf(until), maxBytes);
+        return blocks(segment, segment.offsetOf(from), segment.offsetOf(segment.unbrokenUntil(from, until)), maxBytes);
     }
 
     /** See {@link Loglet#hasNearbyCopy}. */
@@ -43,7 +43,7 @@ public final class ChainReader {
     public CompletableFuture<List<Batch>> readNearby(Segment segment, long from, long until, int maxBytes) {
         require(segment.start() <= from && from < until, "a read lies inside its segment");
         long offset = segment.offsetOf(from);
-        long limit = segment.offsetOf(until);
+        long limit = segment.offsetOf(segment.unbrokenUntil(from, until));
         return checked(segment, offset, limit, loglet(segment).readNearby(offset, limit, maxBytes));
     }
 
@@ -60,6 +60,26 @@ public final class ChainReader {
     /** See {@link Backend#spares}. */
     CompletableFuture<List<Survey.Item>> spares(String backend, int shard, List<Survey.Left> left) {
         return backends.apply(backend).spares(shard, left);
+    }
+
+    /** An ended segment, with holes of this epoch for what its backend lacks from a position on. */
+    CompletableFuture<Segment> withHolesFrom(Segment segment, long position, int epoch) {
+        long from = Math.max(position, segment.start());
+        return from >= segment.reach()
+                ? CompletableFuture.completedFuture(segment)
+                : backends.apply(segment.backend())
+                        .findMissing(segment.storedAs(), segment.placement(), segment.offsetOf(from), segment.length())
+                        .thenApply(all -> segment.withHoles(all.stream()
+                                .map(missing -> Hole.of(segment, missing, epoch))
+                                .toList()));
+    }
+
+    /** Whether the backend of an ended segment lacks a block of its opening checkpoint. */
+    CompletableFuture<Boolean> hasLostOpening(Segment segment) {
+        return backends.apply(segment.backend())
+                .findMissing(
+                        segment.storedAs(), segment.placement(), 0, Math.min(segment.openingLength(), segment.length()))
+                .thenApply(missing -> !missing.isEmpty());
     }
 
     /** The block that covers an offset of an ended segment. */

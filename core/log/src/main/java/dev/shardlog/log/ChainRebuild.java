@@ -77,9 +77,22 @@ final class ChainRebuild {
                             .filter(segment ->
                                     chain.find(segment.id()) == null && chain.fate(segment.id()) instanceof Fate.Open)
                             .toList();
-                    return OpeningReader.readAll(reader, tuning, unknown);
+                    return OpeningReader.readAll(reader, tuning, unknown)
+                            .exceptionallyCompose(error -> mark.acceptsLoss() && scope.allowsHoles()
+                                    ? readPlaceable(unknown)
+                                    : CompletableFuture.failedFuture(error));
                 })
                 .thenApply(this::assemble);
+    }
+
+    /** Only its opening says where in the log a segment lies. One that has lost it counts as lost whole. */
+    private CompletableFuture<List<FoundSegment>> readPlaceable(List<Segment> unknown) {
+        return Futures.all(unknown.stream()
+                        .map(segment -> reader.hasLostOpening(segment)
+                                .thenApply(isLost -> isLost ? List.<Segment>of() : List.of(segment)))
+                        .toList())
+                .thenCompose(placeable -> OpeningReader.readAll(
+                        reader, tuning, placeable.stream().flatMap(List::stream).toList()));
     }
 
     private void add(String backend, Survey survey) {

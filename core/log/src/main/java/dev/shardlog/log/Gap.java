@@ -4,7 +4,8 @@ import dev.shardlog.runtime.Failure;
 
 /**
  * Positions that a shard's log skips, because they may have been given to writes that are lost. A loss that an operator has
- * accepted leaves one, and so do expired writes that a rebuild finds missing. It lies between the end of one segment and the start of the next.
+ * accepted leaves one, and so do expired writes that a rebuild finds missing. It lies between the end of one segment and the start of the next,
+ * or is a {@link Hole} in one.
  *
  * @param to the position at which the log goes on
  */
@@ -18,7 +19,7 @@ public record Gap(long from, long to) {
      */
     public static final long AFTER_PROMOTION = 16 * AFTER_RECOVERY;
 
-    /** Skipped when two brokers of an open segment are lost. No segment holds so many positions. */
+    /** Skipped when two brokers of an open segment are lost, or the log gets a {@link Hole} while it runs. No segment holds so many positions. */
     public static final long AFTER_LOST_BROKERS = 1L << 32;
 
     /** What a reader is told who asks for one of its positions. */

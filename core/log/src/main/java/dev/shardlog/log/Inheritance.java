@@ -4,6 +4,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the last owner stopped, as a {@link Takeover} has found it. No client may be shown any of it until the first link has committed. */
@@ -81,6 +82,19 @@ public final class Inheritance {
         }
     }
 
+    /** Replicas find out at the tail that the log has a {@link Hole} which is no gap of this chain yet. */
+    Inheritance showingHolesBeyond(Chain chain) {
+        Segment open = chain.open();
+        if (gap == 0
+                && Stream.concat(ended.stream(), Stream.ofNullable(last))
+                        .flatMap(segment -> segment.holes().stream())
+                        .anyMatch(
+                                hole -> open == null || hole.epoch() > open.id().epoch())) {
+            skip(Gap.AFTER_LOST_BROKERS);
+        }
+        return this;
+    }
+
     /** The position that the next write gets. */
     long start() {
         return end() + gap;
@@ -106,7 +120,7 @@ public final class Inheritance {
     /** The segments that were found take the place of this chain's. */
     Inheritance replacing(Chain chain, RebuildMark mark) {
         marked = chain;
-        gap = mark.gap();
+        gap = Math.max(gap, mark.gap());
         return this;
     }
 

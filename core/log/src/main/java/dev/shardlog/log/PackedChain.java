@@ -1,8 +1,11 @@
 package dev.shardlog.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Since;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +32,10 @@ record PackedChain(
         List<Destination> places,
         byte[] rows,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Segment announced,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RebuildMark rebuild) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RebuildMark rebuild,
+
+        @Since(Hole.LEVEL) @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Hole> holes) {
     static final int ROW_BYTES = 49;
     private static final int NONE = -1;
     private static final Segment.End OPEN = new Segment.End(NONE, 0, 0);
@@ -48,7 +54,8 @@ record PackedChain(
                 List.copyOf(places.keySet()),
                 out.array(),
                 chain.announced(),
-                chain.rebuild());
+                chain.rebuild(),
+                Hole.allIn(chain.segments()));
     }
 
     /** Writes a row for each segment, and numbers the places that it has not met before. */
@@ -75,12 +82,12 @@ record PackedChain(
         return new Chain(
                 epoch,
                 copies,
-                read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, ByteBuffer.wrap(rows)),
+                read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, holes, ByteBuffer.wrap(rows)),
                 announced,
                 rebuild);
     }
 
-    static List<Segment> read(int shard, int count, List<Destination> places, ByteBuffer in) {
+    static List<Segment> read(int shard, int count, List<Destination> places, List<Hole> holes, ByteBuffer in) {
         if (count > in.remaining() / ROW_BYTES) {
             throw Failure.invalid("a chain ends in the middle of a segment");
         }
@@ -93,14 +100,15 @@ record PackedChain(
             Segment.End end = new Segment.End(in.getLong(), in.getLong(), in.getLong());
             int flags = Byte.toUnsignedInt(in.get());
             segments.add(new Segment(
-                    id,
-                    copy == NONE ? null : Chain.copyId(shard, copy),
-                    at.backend(),
-                    at.placement(),
-                    start,
-                    flags >> 1,
-                    (flags & 1) != 0,
-                    end.length() == NONE ? null : end));
+                            id,
+                            copy == NONE ? null : Chain.copyId(shard, copy),
+                            at.backend(),
+                            at.placement(),
+                            start,
+                            flags >> 1,
+                            (flags & 1) != 0,
+                            end.length() == NONE ? null : end)
+                    .withHoles(holes));
         }
         return List.copyOf(segments);
     }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
  * @param indexed the position from which new replicas read the shard; {@link Long#MAX_VALUE} if it has no indexers
  * @param consumed the least position of its other consumers; {@link Long#MAX_VALUE} if it has none
  * @param witnessed the latest epoch that a witness knows to have written
+ * @param allowsHoles whether an operator accepts the loss of what the bucket lacks inside segments
  */
 public record RebuildScope(
         int shard,
@@ -20,4 +21,5 @@ public record RebuildScope(
         Duration retention,
         long indexed,
         long consumed,
-        EpochStart witnessed) {}
+        EpochStart witnessed,
+        boolean allowsHoles) {}

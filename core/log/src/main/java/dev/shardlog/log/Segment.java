@@ -3,9 +3,15 @@ package dev.shardlog.log;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Since;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param extraBlocks how many blocks the opening checkpoint has after its first
  * @param checkpointed whether the opening checkpoint is known to be durable and part of the segment
  * @param end null while the segment is open
+ * @param holes in order, and apart
  */
 public record Segment(
         SegmentId id,
@@ -27,7 +34,10 @@ public record Segment(
         long start,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int extraBlocks,
         boolean checkpointed,
-        @Nullable End end) {
+        @Nullable End end,
+
+        @Since(Hole.LEVEL) @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Hole> holes) {
     /** {@link PackedChain} has seven bits for the number. Blocks grow instead. */
     static final int MAX_OPENING_BLOCKS = 128;
     /**
@@ -38,6 +48,19 @@ public record Segment(
      * @param bytes its size, or 0 if a takeover ended it
      */
     public record End(long length, long atMicros, long bytes) {}
+
+    /** A segment without holes. */
+    public Segment(
+            SegmentId id,
+            @Nullable SegmentId copy,
+            String backend,
+            Placement placement,
+            long start,
+            int extraBlocks,
+            boolean checkpointed,
+            @Nullable End end) {
+        this(id, copy, backend, placement, start, extraBlocks, checkpointed, end, List.of());
+    }
 
     /** A segment whose checkpoint is one block. */
     public Segment(
@@ -61,7 +84,7 @@ public record Segment(
     }
 
     Segment openingWith(int blocks) {
-        return new Segment(id, copy, backend, placement, start, blocks - 1, checkpointed, end);
+        return new Segment(id, copy, backend, placement, start, blocks - 1, checkpointed, end, holes);
     }
 
     /** The offsets that the opening checkpoint takes. */
@@ -120,8 +143,41 @@ public record Segment(
                 : ended(new End(offsetOf(position), requireNonNull(end).atMicros(), 0));
     }
 
+    /** Adds those of these holes that are its own, as far as they are new and lie inside it. */
+    public Segment withHoles(List<Hole> more) {
+        if (more.isEmpty()) {
+            return this;
+        }
+        List<Hole> all = new ArrayList<>(holes);
+        long limit = endPosition().orElse(Long.MAX_VALUE);
+        for (Hole hole : more.stream().filter(each -> each.segment().equals(id)).toList()) {
+            long from = start;
+            for (Hole known : List.copyOf(all)) {
+                all.add(hole.within(from, known.from()));
+                from = known.to();
+            }
+            all.add(hole.within(from, limit));
+            all.removeIf(Hole::isEmpty);
+            all.sort(Comparator.comparingLong(Hole::from));
+        }
+        return new Segment(id, copy, backend, placement, start, extraBlocks, checkpointed, end, List.copyOf(all));
+    }
+
+    @Nullable
+    Hole holeAt(long position) {
+        return holes.stream()
+                .filter(hole -> hole.gap().contains(position))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Where a read from a position has to stop: at the next hole, or else at {@code until}. */
+    long unbrokenUntil(long from, long until) {
+        return holes.stream().mapToLong(Hole::from).filter(hole -> hole > from).reduce(until, Math::min);
+    }
+
     Segment reopened() {
-        return new Segment(id, copy, backend, placement, start, extraBlocks, checkpointed, null);
+        return new Segment(id, copy, backend, placement, start, extraBlocks, checkpointed, null, holes);
     }
 
     /** Whether it has ended with writes in it, and a takeover did not learn its size. */
@@ -140,27 +196,28 @@ public record Segment(
     /** A roll keeps its place, and a long chain should hold that once in memory. */
     Segment sharingPlaceWith(Segment other) {
         return liesWith(other)
-                ? new Segment(id, copy, other.backend, other.placement, start, extraBlocks, checkpointed, end)
+                ? new Segment(id, copy, other.backend, other.placement, start, extraBlocks, checkpointed, end, holes)
                 : this;
     }
 
     Segment ended(End at) {
-        return new Segment(id, copy, backend, placement, start, extraBlocks, at.length() >= openingLength(), at);
+        return new Segment(id, copy, backend, placement, start, extraBlocks, at.length() >= openingLength(), at)
+                .withHoles(holes);
     }
 
     Segment withCheckpoint() {
-        return new Segment(id, copy, backend, placement, start, extraBlocks, true, end);
+        return new Segment(id, copy, backend, placement, start, extraBlocks, true, end, holes);
     }
 
     Segment on(Placement holders) {
-        return new Segment(id, copy, backend, holders, start, extraBlocks, checkpointed, end);
+        return new Segment(id, copy, backend, holders, start, extraBlocks, checkpointed, end, holes);
     }
 
     Segment movedTo(Destination at) {
-        return new Segment(id, copy, at.backend(), at.placement(), start, extraBlocks, checkpointed, end);
+        return new Segment(id, copy, at.backend(), at.placement(), start, extraBlocks, checkpointed, end, holes);
     }
 
     Segment replacedBy(SegmentId copyId, Destination at) {
-        return new Segment(id, copyId, at.backend(), at.placement(), start, extraBlocks, checkpointed, end);
+        return new Segment(id, copyId, at.backend(), at.placement(), start, extraBlocks, checkpointed, end, holes);
     }
 }

@@ -10,6 +10,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -86,11 +87,53 @@ public final class Takeover {
                 .run()
                 .thenCompose(all -> all.isEmpty()
                         ? completedFuture(nothing())
-                        : restore(
-                                allButLast(all),
-                                all.getLast().reopened(),
-                                all.getLast().length()))
+                        : scope.allowsHoles() ? restoreAcrossHoles(all, scope.indexed()) : restore(all))
                 .thenApply(found -> found.replacing(chain, mark)));
+    }
+
+    /** Only what the indexers or this takeover need becomes a hole. Other damage holds up only its readers, and may yet be mended. */
+    private CompletableFuture<Inheritance> restoreAcrossHoles(List<Segment> all, long indexed) {
+        return withHolesFrom(all, indexed)
+                .thenCompose(holed -> completedFuture(holed)
+                        .thenCompose(this::restore)
+                        .exceptionallyCompose(error -> holed.reversed().stream()
+                                .filter(Segment::checkpointed)
+                                .findFirst()
+                                .map(source -> restoreFromDamaged(holed, source))
+                                .orElseGet(() -> CompletableFuture.failedFuture(error))));
+    }
+
+    private CompletableFuture<Inheritance> restoreFromDamaged(List<Segment> all, Segment source) {
+        return withHolesFrom(all, source.start())
+                .thenCompose(holed -> completedFuture(holed)
+                        .thenCompose(this::restore)
+                        .exceptionallyCompose(error -> reader.hasLostOpening(source)
+                                .thenCompose(isLost -> isLost
+                                        ? completedFuture(withoutOpening(holed))
+                                        : CompletableFuture.failedFuture(error))));
+    }
+
+    /** The shard refuses the producers that it may have known. */
+    private Inheritance withoutOpening(List<Segment> all) {
+        Segment last = all.getLast();
+        Inheritance found = new Inheritance(
+                allButLast(all),
+                last.reopened(),
+                last.length(),
+                ProducerTable.forgetting(tuning, nowMicros),
+                nowMicros);
+        found.skip(Gap.AFTER_LOST_BROKERS);
+        return found;
+    }
+
+    private CompletableFuture<List<Segment>> withHolesFrom(List<Segment> all, long position) {
+        return Futures.all(all.stream()
+                .map(segment -> reader.withHolesFrom(segment, position, chain.epoch()))
+                .toList());
+    }
+
+    private CompletableFuture<Inheritance> restore(List<Segment> all) {
+        return restore(allButLast(all), all.getLast().reopened(), all.getLast().length());
     }
 
     private Inheritance nothing() {
@@ -101,16 +144,19 @@ public final class Takeover {
         return segments.subList(0, segments.size() - 1);
     }
 
-    private static CompletableFuture<Inheritance> guarded(Supplier<CompletableFuture<Inheritance>> steps) {
-        return completedFuture(steps).thenCompose(Supplier::get).exceptionally(error -> {
-            Throwable cause =
-                    error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
-            throw switch (cause) {
-                case Failure failure -> failure;
-                case Error fatal -> throw fatal;
-                default -> broken("a log that can be decoded: " + cause);
-            };
-        });
+    private CompletableFuture<Inheritance> guarded(Supplier<CompletableFuture<Inheritance>> steps) {
+        return completedFuture(steps)
+                .thenCompose(Supplier::get)
+                .thenApply(found -> found.showingHolesBeyond(chain))
+                .exceptionally(error -> {
+                    Throwable cause =
+                            error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
+                    throw switch (cause) {
+                        case Failure failure -> failure;
+                        case Error fatal -> throw fatal;
+                        default -> broken("a log that can be decoded: " + cause);
+                    };
+                });
     }
 
     private CompletableFuture<Inheritance> inherit(Segment open, @Nullable String keeper) {
@@ -296,7 +342,15 @@ public final class Takeover {
         if (end == segment.start()) {
             return opening(segment);
         }
+        Hole atEnd = segment.holeAt(end - 1);
+        if (atEnd != null) {
+            return newestCheckpoint(segment, atEnd.from());
+        }
         return batchAt(segment, end - 1, end).thenCompose(newest -> {
+            Hole atCheckpoint = segment.holeAt(newest.newestCheckpoint());
+            if (atCheckpoint != null) {
+                return newestCheckpoint(segment, atCheckpoint.from());
+            }
             if (newest.newestCheckpoint() < segment.start()) {
                 return opening(segment);
             }
@@ -326,6 +380,10 @@ public final class Takeover {
         memory.accept(found.producers.heapBytes());
         if (from == end) {
             return completedFuture(found);
+        }
+        Hole hole = segment.holeAt(from);
+        if (hole != null) {
+            return replay(found.afterLoss(), segment, Math.min(hole.to(), end), end, maxBytes);
         }
         return reader.read(segment, from, end, maxBytes).thenCompose(batches -> {
             require(batches.getFirst().position() == from, "a checkpoint lies at the edge of a batch");

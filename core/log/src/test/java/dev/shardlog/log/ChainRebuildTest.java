@@ -23,7 +23,7 @@ class ChainRebuildTest extends ShardInMemory {
     private void recover(Chain from, boolean acceptsLoss) {
         chain = from.recovering(chain.epoch() + 1000, 1000, acceptsLoss).nextEpoch();
         RebuildScope scope = new RebuildScope(
-                0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed, witnessed);
+                0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed, witnessed, false);
         resume(world.await(takeover().rebuild(scope)));
     }
 

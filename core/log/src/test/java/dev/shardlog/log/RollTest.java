@@ -37,7 +37,7 @@ class RollTest extends ShardInMemory {
     private void rebuild() {
         chain = chain.recovering(1000, 1000, false).nextEpoch();
         var scope = new RebuildScope(
-                0, List.of(HERE.backend()), place -> true, Duration.ofDays(1), 0, 0, EpochStart.UNKNOWN);
+                0, List.of(HERE.backend()), place -> true, Duration.ofDays(1), 0, 0, EpochStart.UNKNOWN, false);
         resume(world.await(takeover().rebuild(scope)));
     }
 

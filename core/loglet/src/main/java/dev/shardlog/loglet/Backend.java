@@ -56,6 +56,15 @@ public interface Backend {
         return CompletableFuture.completedFuture(List.of());
     }
 
+    /**
+     * Reads a sealed segment from {@code offset} up to {@code limit}, and gives in order what the store has answered to lack or has
+     * damaged. It fails transiently while it cannot tell. Only a backend in a bucket looks.
+     */
+    default CompletableFuture<List<Missing>> findMissing(
+            SegmentId segment, Placement placement, long offset, long limit) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
     /** Has a spare copy made of a whole segment on another backend. It gives false while that is under way: ask again. */
     default CompletableFuture<Boolean> keepSpare(String backend, SegmentId segment, Placement placement, long length) {
         return CompletableFuture.failedFuture(Failure.retryable("this backend keeps no spare copies"));

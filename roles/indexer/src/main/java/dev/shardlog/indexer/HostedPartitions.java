@@ -152,6 +152,17 @@ final class HostedPartitions {
                 .thenApply(all -> Done.DONE);
     }
 
+    /** See {@link dev.shardlog.cluster.backends.AskFurthest}. */
+    long furthest(int shard) {
+        if (hosted.isEmpty()
+                || hosted.values().stream()
+                        .anyMatch(copy -> copy.partition().has(shard)
+                                && copy.progress(shard).isEmpty())) {
+            throw Failure.retryable(around.name() + " is still opening its copy of shard " + shard);
+        }
+        return applied(shard);
+    }
+
     AskProgress.Report progress(List<Integer> shards, boolean warm) {
         List<AskProgress.Progress> open = new ArrayList<>();
         List<Integer> opening = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.backends.AskFurthest;
 import dev.shardlog.cluster.backends.CommitReplicas;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.detour.NodeDetourServer;
@@ -209,6 +210,7 @@ public final class Indexer {
                 asked -> CompletableFuture.completedFuture(new AppliedPositions.Told(
                         asked.shards().stream().mapToLong(hosted::applied).toArray())));
         served.serve(ClaimMessages.Ask.class, around.claims()::answer);
+        served.serve(AskFurthest.class, asked -> CompletableFuture.completedFuture(hosted.furthest(asked.shard())));
         served.serve(CommitReplicas.class, asked -> hosted.commit());
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);

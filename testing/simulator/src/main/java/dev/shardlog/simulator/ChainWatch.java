@@ -28,6 +28,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
     private final Map<Linked, Segment> segments = new HashMap<>();
 
     private boolean hasLostTwoBrokers;
+    private boolean hasHoles;
     private boolean mayHaveAged;
 
     @Override
@@ -43,6 +44,8 @@ public final class ChainWatch implements Consumer<ClusterState> {
     private void check(ClusterState state, int shard, Chain chain) {
         hasLostTwoBrokers |= Losses.isTailInDoubt(state, shard);
         mayHaveAged |= LogArchive.isOn(state) && ElapsedTime.millis(state) >= LogArchive.brokerRetentionMillis(state);
+        hasHoles |=
+                chain.segments().stream().anyMatch(segment -> !segment.holes().isEmpty());
         if (chain.isRebuilding()) {
             return;
         }
@@ -57,7 +60,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
                 chain.head());
         long next = chain.head();
         for (Segment segment : chain.segments()) {
-            if (segment.start() == next + Gap.AFTER_LOST_BROKERS && hasLostTwoBrokers) {
+            if (segment.start() == next + Gap.AFTER_LOST_BROKERS && (hasLostTwoBrokers || hasHoles)) {
                 next = segment.start();
             }
             History.check(

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.Voters;
+import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.metadata.MemberDisks;
@@ -177,6 +178,7 @@ public final class ClusterRecovery {
         ClusterState first = jump.firstState(
                 new Command.Signed("recover", nowMicros, new Command.Noted(event, names)),
                 ends.gatherInto(found),
+                declared.acceptsLoss() ? AcceptedLosses.inRecoveryOf(found) : Command.Put.NOTHING,
                 folders.seating(found, jump.firstTerm()).orElse(Command.Put.NOTHING));
         boolean gap = first.shards().stream()
                 .anyMatch(

@@ -2,23 +2,19 @@ package dev.shardlog.objectlog.catalog;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.ReadBack;
-import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Missing;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.Watermark.Span;
-import dev.shardlog.objectlog.format.Extents.Extent;
 import dev.shardlog.objectlog.format.Keys;
-import dev.shardlog.objectlog.format.RunSalvage;
-import dev.shardlog.objectlog.format.StoredObject;
+import dev.shardlog.objectlog.format.SoundSpans;
 import dev.shardlog.objectlog.format.Table;
-import dev.shardlog.objectlog.format.TableRepair;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -28,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +45,9 @@ public final class CopyAudit {
     private final Map<SegmentId, Registry.Linked> segments = new TreeMap<>();
     private final Map<SegmentId, List<Span>> found = new TreeMap<>();
 
+    /** Why an object could not be read, if one could not. What seems to be missing may lie there. */
+    private @Nullable Failure unread;
+
     private CopyAudit(ReadBack readBack, Registry registry, List<Registry.Linked> needed) {
         this.readBack = readBack;
         this.copy = new BucketQueue(readBack.loop(), readBack.bucket(), CALLS_AT_ONCE);
@@ -56,11 +56,11 @@ public final class CopyAudit {
     }
 
     /**
-     * Gives those of the segments that the copy does not hold whole, each with words for what it lacks. It rejects the damaged objects.
+     * Gives what the copy lacks of these segments, in order. It rejects the damaged objects.
      *
      * @param mayStore fails if the copy has been taken into use meanwhile
      */
-    public static CompletableFuture<Map<SegmentId, String>> run(
+    public static CompletableFuture<List<Missing>> run(
             ReadBack copy, Registry registry, List<Registry.Linked> needed, Supplier<CompletableFuture<?>> mayStore) {
         CopyAudit audit = new CopyAudit(copy, registry, needed);
         return audit.readTables(Keys.PACKS)
@@ -105,6 +105,7 @@ public final class CopyAudit {
         return read.handle((done, error) -> {
             if (error != null) {
                 LOG.warn("cannot read {}: {}", key, Failure.of(error).getMessage());
+                unread = Failure.of(error);
             }
             return Done.DONE;
         });
@@ -112,33 +113,9 @@ public final class CopyAudit {
 
     /** Gives whether the object is sound throughout. */
     private boolean noteSoundBlocks(String key, byte[] contents) {
-        try {
-            return noteSoundBlocks(key, Table.parse(contents, 0), contents);
-        } catch (Failure damage) {
-            TableRepair.of(0, contents).ifPresent(table -> noteSoundBlocks(key, table, contents));
-            return false;
-        }
-    }
-
-    private boolean noteSoundBlocks(String key, Table table, byte[] contents) {
-        StoredObject object = new StoredObject(key, table);
-        boolean isSound = true;
-        int at = table.bytes();
-        for (Table.Run run : table.runs()) {
-            byte[] bytes = Arrays.copyOfRange(
-                    contents, Math.min(at, contents.length), Math.min(at + run.bytes(), contents.length));
-            Extent extent = new Extent(run.offset(), run.next(), object, at, run.bytes(), false);
-            List<Block> sound =
-                    RunSalvage.of(run.segment(), extent, bytes, Map.of()).sound();
-            if (Block.sizeOf(sound) == run.bytes()) {
-                note(key, run.segment(), run.offset(), run.next());
-            } else {
-                isSound = false;
-                sound.forEach(block -> note(key, run.segment(), block.offset(), block.nextOffset()));
-            }
-            at += run.bytes();
-        }
-        return isSound;
+        SoundSpans sound = SoundSpans.of(key, contents);
+        sound.spans().forEach(span -> note(key, span.segment(), span.offset(), span.next()));
+        return sound.isWhole();
     }
 
     private void note(String key, SegmentId id, long offset, long next) {
@@ -157,8 +134,19 @@ public final class CopyAudit {
         return segment.placement().holders().getFirst().incarnation();
     }
 
-    private CompletableFuture<Map<SegmentId, String>> judge(Map<SegmentId, Long> vouched) {
-        Map<SegmentId, String> lacking = new TreeMap<>();
+    private List<Missing> missingOf(SegmentId id, long length) {
+        List<Missing> missing = new ArrayList<>();
+        long from = 0;
+        for (Span span : Watermark.merge(found.getOrDefault(id, List.of()).stream())) {
+            missing.add(new Missing(id, from, Math.min(span.offset(), length)));
+            from = span.next();
+        }
+        missing.add(new Missing(id, from, length));
+        return missing.stream().filter(each -> each.offset() < each.next()).toList();
+    }
+
+    private CompletableFuture<List<Missing>> judge(Map<SegmentId, Long> vouched) {
+        List<Missing> lacking = new ArrayList<>();
         Map<Long, List<Span>> open = new TreeMap<>();
         segments.forEach((id, segment) -> {
             long incarnation = incarnationOf(segment);
@@ -169,11 +157,14 @@ public final class CopyAudit {
                             vouched.getOrDefault(id, 0L),
                             Watermark.decode(registry.note(incarnation)).tail(id, Stream.empty()));
             if (copied < least) {
-                lacking.put(id, registry.describe(id, copied, least));
+                lacking.addAll(missingOf(id, least));
             } else if (copied > 0 && segment.fate() instanceof Fate.Open) {
                 open.computeIfAbsent(incarnation, first -> new ArrayList<>()).add(new Span(id, 0, copied));
             }
         });
+        if (!lacking.isEmpty() && unread != null) {
+            throw Failure.retryable("the copy cannot be read back: " + unread.getMessage());
+        }
         return !lacking.isEmpty()
                 ? CompletableFuture.completedFuture(lacking)
                 : Futures.all(open.entrySet().stream()

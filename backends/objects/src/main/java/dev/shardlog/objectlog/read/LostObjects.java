@@ -58,7 +58,8 @@ public final class LostObjects {
     }
 
     private void askAgain() {
-        failed.keySet().removeIf(segment -> registry.fate(segment) instanceof Fate.Dead);
+        failed.keySet()
+                .removeIf(segment -> registry.fate(segment) instanceof Fate.Dead || registry.isLossAccepted(segment));
         lost.keySet().retainAll(failed.keySet());
         Map.Entry<SegmentId, Supplier<CompletableFuture<?>>> next = failed.firstEntry();
         if (next == null) {

@@ -1,6 +1,7 @@
 package dev.shardlog.objectlog.service;
 
 import dev.shardlog.loglet.Fitness;
+import dev.shardlog.loglet.Missing;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
@@ -8,6 +9,7 @@ import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Since;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
@@ -58,6 +60,14 @@ public final class ServiceMessages {
     /** Asks any service for the segments of a shard that have spare packs. */
     @WireName("objects.survey-spares")
     public record SurveySpares(int shard, List<Survey.Left> left) implements Request<Survey> {}
+
+    /** See {@link dev.shardlog.loglet.Backend#findMissing}. */
+    @Since(6)
+    @WireName("objects.find-missing")
+    public record FindMissing(long incarnation, SegmentId segment, long offset, long limit)
+            implements Request<FoundMissing> {}
+
+    public record FoundMissing(List<Missing> missing) {}
 
     /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
     @WireName("objects.keep-spare")

@@ -1,10 +1,14 @@
 package dev.shardlog.cluster.backends;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.ValueKey;
+import dev.shardlog.log.Hole;
 import dev.shardlog.loglet.SegmentId;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -33,6 +37,21 @@ public final class AcceptedLosses {
                 .takeWhile(segment -> segment.endPosition().orElse(Long.MAX_VALUE) > from)
                 .anyMatch(segment -> segment.endPosition().orElse(Long.MAX_VALUE) <= to
                         && include(state, segment.backend(), segment.storedAs()));
+    }
+
+    /** For a recovery's first state, if the operator accepts a loss. Rebuilds then make holes of what the bucket has lost. */
+    public static Command inRecoveryOf(ClusterState found) {
+        return found.format() < Hole.LEVEL
+                ? Command.Put.NOTHING
+                : new Command.Put(Map.of(), Map.of(ValueKey.ACCEPTED_RECOVERY.text(), new byte[0]), List.of());
+    }
+
+    /** Whether the rebuild of a shard may make holes. */
+    public static boolean allowHolesIn(ClusterState state, int shard) {
+        return state.format() >= Hole.LEVEL
+                && (state.shard(shard).chain().acceptsLoss()
+                        || state.versionOf(ValueKey.ACCEPTED_RECOVERY.text())
+                                == state.versionOf(ValueKey.RECOVERIES.text()));
     }
 
     static boolean include(ClusterState state, String backend, SegmentId segment) {

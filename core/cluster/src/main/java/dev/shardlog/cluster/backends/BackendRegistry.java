@@ -151,7 +151,13 @@ public final class BackendRegistry implements Registry {
 
     @Override
     public boolean isLossAccepted(SegmentId segment) {
-        return AcceptedLosses.include(metadata.state(), backend, segment);
+        ClusterState state = metadata.state();
+        return AcceptedLosses.include(state, backend, segment)
+                || (state.isCreated()
+                        && segment.shard() < state.shards().size()
+                        && state.shard(segment.shard()).chain().segments().stream()
+                                .anyMatch(each -> !each.holes().isEmpty()
+                                        && each.storedAs().equals(segment)));
     }
 
     @Override

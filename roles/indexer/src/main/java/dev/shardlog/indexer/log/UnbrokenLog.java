@@ -15,9 +15,11 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,7 +40,6 @@ public final class UnbrokenLog implements LogSource {
     private final LogSource log;
     private final Metadata metadata;
     private final Partition partition;
-    private final long[] opened;
 
     /** By shard and epoch, the position up to which this replica has read that epoch's writes. */
     private final Map<Integer, NavigableMap<Integer, Long>> reaches = new HashMap<>();
@@ -47,6 +48,10 @@ public final class UnbrokenLog implements LogSource {
     private final Map<Integer, Long> unchecked = new TreeMap<>();
 
     private final Map<Integer, Failure> overruns = new HashMap<>();
+
+    /** By shard, the ends of the gaps that this replica has crossed since it was opened. */
+    private final Map<Integer, Set<Long>> crossed = new HashMap<>();
+
     private boolean asking;
 
     public UnbrokenLog(
@@ -60,7 +65,6 @@ public final class UnbrokenLog implements LogSource {
         this.log = log;
         this.metadata = metadata;
         this.partition = partition;
-        this.opened = opened.clone();
         List<Integer> shards = partition.shards();
         for (int slot = 0; slot < opened.length; slot++) {
             reaches.put(shards.get(slot), epochs.get(slot).reaches(opened[slot]));
@@ -96,6 +100,9 @@ public final class UnbrokenLog implements LogSource {
             if (slice.isGap() && !mayCross(shard, from)) {
                 throw new Gap(from, slice.next()).failure(shard);
             }
+            if (slice.isGap()) {
+                crossed.computeIfAbsent(shard, first -> new HashSet<>()).add(slice.next());
+            }
             Failure overrun = overrunOf(shard);
             if (overrun != null) {
                 throw overrun;
@@ -111,16 +118,18 @@ public final class UnbrokenLog implements LogSource {
         });
     }
 
-    /** Files that were opened beyond an earlier gap may have its writes, so they count only if the snapshot is beyond it too. */
+    /** Files that got beyond an earlier gap without crossing it may have its writes, so they count only if the snapshot is beyond it too. */
     private boolean mayCross(int shard, long from) {
         ClusterState state = metadata.state();
         long snapshot = SnapshotPointers.positionOf(state, partition.id(), shard);
-        long openedAt = opened[partition.shards().indexOf(shard)];
+        Set<Long> passed = crossed.getOrDefault(shard, Set.of());
         Chain chain = state.shard(shard).chain();
         Gap gap = chain.gapAt(from);
         return gap != null
                 && from == Math.max(gap.from(), snapshot)
-                && chain.gaps().stream().noneMatch(earlier -> snapshot < earlier.to() && earlier.to() <= openedAt);
+                && chain.gaps().stream()
+                        .noneMatch(earlier ->
+                                snapshot < earlier.to() && earlier.to() <= from && !passed.contains(earlier.to()));
     }
 
     private NavigableMap<Integer, Long> reachOf(int shard) {

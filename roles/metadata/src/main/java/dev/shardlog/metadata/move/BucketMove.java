@@ -11,18 +11,16 @@ import dev.shardlog.bucket.ReadBack;
 import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Mirror;
-import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.AddressRecord;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
-import dev.shardlog.cluster.backends.CommitReplicas;
 import dev.shardlog.cluster.backends.TakeBucket;
+import dev.shardlog.loglet.Missing;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
@@ -43,6 +41,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,6 @@ public final class BucketMove {
     private static final int ATTEMPTS = 10;
     private static final int SNAPSHOT_ATTEMPTS = 4;
     private static final Duration PAUSE = Duration.ofMillis(500);
-    private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(30);
 
     /** The cluster's folders in one bucket. */
     public interface Folders {
@@ -97,7 +95,7 @@ public final class BucketMove {
 
     /** Names the parts of these segments that a backend's new folder lacks, and rejects its damaged objects. */
     public interface Auditor {
-        CompletableFuture<Map<SegmentId, String>> audit(
+        CompletableFuture<List<Missing>> audit(
                 ReadBack folder,
                 Registry registry,
                 List<Registry.Linked> segments,
@@ -369,12 +367,16 @@ public final class BucketMove {
                         return copyRejected().thenApply(copied -> Done.DONE);
                     }
                     if (attempts == 0 && acceptsLoss) {
-                        return retry(metadata::sync).thenCompose(this::commitReplicas);
+                        return retry(metadata::sync).thenCompose(new LostLog(loop, network, metadata, lacking)::accept);
                     }
                     if (attempts == 0) {
                         throw Failure.unknown(
-                                "the copy lacks part of " + lacking.size() + " segments, the first in "
-                                        + lacking.getFirst()
+                                "the copy lacks part of "
+                                        + lacking.stream()
+                                                .map(Missing::segment)
+                                                .distinct()
+                                                .count() + " segments, the first in "
+                                        + describe(lacking.getFirst())
                                         + ". Listings may be late; if the old bucket has lost or damaged those objects, add --accept-loss");
                     }
                     return loop.sleep(PAUSE)
@@ -384,41 +386,7 @@ public final class BucketMove {
                 });
     }
 
-    /** An indexer that crashed before its next snapshot could not replay the lost part. */
-    private CompletableFuture<Done> commitReplicas(ClusterState state) {
-        return Futures.all(state.layout()
-                        .all()
-                        .filter(partition -> lackingByBackend.values().stream()
-                                .flatMap(Set::stream)
-                                .anyMatch(segment -> partition.has(segment.shard())))
-                        .flatMap(partition -> keepersOf(state, partition))
-                        .distinct()
-                        .map(this::commitOn)
-                        .toList())
-                .thenApply(all -> Done.DONE);
-    }
-
-    /** One that is down may only be paused or cut off, so it counts unless another replica is up. */
-    private static Stream<Member> keepersOf(ClusterState state, Partition partition) {
-        List<Member> holders = partition.holders().stream()
-                .flatMap(name -> Stream.ofNullable(state.members().get(name)))
-                .filter(holder -> holder.liveness() != Registry.Liveness.LOST)
-                .toList();
-        boolean isServed = holders.stream()
-                .anyMatch(holder -> holder.up() && partition.replicas().contains(holder.name()));
-        return holders.stream().filter(holder -> holder.up() || !isServed);
-    }
-
-    private CompletableFuture<Done> commitOn(Member indexer) {
-        return network.call(indexer.address(), new CommitReplicas(), COMMIT_PATIENCE)
-                .exceptionally(error -> {
-                    throw Failure.unknown(
-                            indexer.name() + " may have the last copy of lost writes, and has not saved them: "
-                                    + Failure.of(error).getMessage() + ". Start it if it is down, or declare it lost.");
-                });
-    }
-
-    private CompletableFuture<List<String>> audit(Closed closed) {
+    private CompletableFuture<List<Missing>> audit(Closed closed) {
         return Futures.all(closed.labels().stream()
                         .flatMap(label -> Stream.ofNullable(label.backend()))
                         .map(backend -> formats.auditor()
@@ -429,11 +397,24 @@ public final class BucketMove {
                                         segmentsOn(backend),
                                         () -> syncUnlessOvertaken(closed))
                                 .thenApply(lacking -> {
-                                    lackingByBackend.put(backend, lacking.keySet());
-                                    return List.copyOf(lacking.values());
+                                    lackingByBackend.put(
+                                            backend,
+                                            lacking.stream()
+                                                    .map(Missing::segment)
+                                                    .collect(Collectors.toCollection(TreeSet::new)));
+                                    return lacking;
                                 }))
                         .toList())
                 .thenApply(lacking -> lacking.stream().flatMap(List::stream).toList());
+    }
+
+    private String describe(Missing first) {
+        return lackingByBackend.entrySet().stream()
+                .filter(each -> each.getValue().contains(first.segment()))
+                .map(each -> new BackendRegistry(metadata, each.getKey())
+                        .describe(first.segment(), first.offset(), first.next()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** One that ended without a write may never have been stored. */

@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.Shortfall;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
@@ -205,7 +206,8 @@ public final class Takeovers {
                 Duration.ofMillis(state.settings().retentionMillis()),
                 SnapshotPointers.leastPositionOf(state, shard),
                 state.consumed(shard),
-                witnessed);
+                witnessed,
+                AcceptedLosses.allowHolesIn(state, shard));
     }
 
     /** Many shards that have been stuck for long share a rate of attempts. */

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.log.Gap;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.fleet.BucketMoveTest;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -44,19 +44,27 @@ final class AcceptedLossTest {
     }
 
     private void assertTheDocumentIsFound() {
+        assertFinds("only");
+    }
+
+    private void assertFinds(String id) {
         shop.await("POST /_refresh", "");
         assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
-                .containsExactly("only");
+                .containsExactly(id);
     }
 
     private void move() {
         BucketMoveTest.move(scene, mover, old, fresh, true);
     }
 
-    private void restart() {
+    private List<String> killAll() {
         List<String> names = scene.cluster.names(Role.OBJECT_LOG, Role.WRITER, Role.INDEXER);
         names.forEach(name -> scene.cluster.node(name).kill());
-        for (String name : names) {
+        return names;
+    }
+
+    private void restart() {
+        for (String name : killAll()) {
             scene.cluster.setBucket(name, fresh);
             scene.cluster.reboot(name);
         }
@@ -90,8 +98,7 @@ final class AcceptedLossTest {
     }
 
     private void moveAfterTheLastCopyHasGone() {
-        List<String> names = scene.cluster.names(Role.OBJECT_LOG, Role.WRITER, Role.INDEXER);
-        names.forEach(name -> scene.cluster.node(name).kill());
+        List<String> names = killAll();
         assertThatThrownBy(this::move).hasMessageContaining("Start it");
         names.forEach(scene.cluster::reboot);
         move();
@@ -99,16 +106,22 @@ final class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(id = "hang-775", failsWith = "shard 0 cannot be read")
     void anIndexerGoesOnWithoutWhatNobodyHas() {
         moveAfterTheLastCopyHasGone();
 
         assertThat(scene.cluster.condition(INDEXER).waitingFor()).isEmpty();
+        long end = scene.shard(0).chain().gaps().getFirst().to();
+        assertThat(scene.shard(0).chain().gaps())
+                .containsExactly(new Gap(0, end), new Gap(end, end + Gap.AFTER_LOST_BROKERS));
+        shop.await("PUT /products/_doc/new", "{}");
+        assertFinds("new");
+        scene.cluster.awaitGreen();
     }
 
     @Test
     void anIndexerThatNeedsTheLostPartSaysSo() {
-        moveAfterTheLastCopyHasGone();
+        killAll().forEach(scene.cluster::reboot);
+        scene.runMillis(15_000);
 
         assertThat(scene.cluster.condition(INDEXER).waitingFor()).contains("shard 0 cannot be read", "lacks");
     }

@@ -10,13 +10,14 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Gap;
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.simulator.durability.TwoBrokersLostTest;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
@@ -117,7 +118,6 @@ final class RottenPacksTest {
     }
 
     @Test
-    @KnownBug(id = "hang-640", failsWith = "of segment 0-1-0 is damaged")
     void aLostBlockThatTheTakeoverNeedsBecomesAGap() {
         Scene scene = written(0);
         String pack = packedWrite(scene);
@@ -132,6 +132,68 @@ final class RottenPacksTest {
                 .isTrue();
         assertThat(scene.shard(0).chain().gaps().getFirst()).isEqualTo(new Gap(1, 2));
         assertThat(scene.call(0).await().position()).isEqualTo(3 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    void aResendOfAWriteBeyondTheGapGetsItsFirstPosition() {
+        Scene scene = written(0);
+        String pack = packedWrite(scene);
+        Scene.Call later = scene.call(0);
+        packed(scene, later::await);
+        rot(scene, pack);
+        acceptLoss(scene, losing(scene, Role.values()));
+
+        assertThat(later.await().position()).isEqualTo(2);
+    }
+
+    @Test
+    void aPackThatTheBucketOnlyRefusesForNowBecomesNoGap() {
+        Scene scene = written(0);
+        String pack = packedWrite(scene);
+        packedWrite(scene);
+        SimBucket.Rule refused =
+                scene.cluster.bucket().refuse(call -> call.key().equals(pack));
+        acceptLoss(scene, losing(scene, Role.values()));
+        assertThat(scene.shard(0).isOpen()).isFalse();
+
+        refused.lift();
+        scene.until("the takeover", () -> scene.shard(0).isOpen());
+        assertThat(scene.shard(0).chain().gaps()).map(Gap::from).containsExactly(3L);
+    }
+
+    private static void rotOpening(Scene scene) {
+        SimBucket bucket = scene.cluster.bucket();
+        String first = bucket.keys(Keys.sparesOf(scene.open(0).id())).getFirst();
+        bucket.damage(first, Table.parse(bucket.objects().get(first), 0).bytes() + Block.HEADER_BYTES);
+    }
+
+    @Test
+    void aSegmentThatNeitherTheArchiveNorItsOpeningPlacesBecomesAGap() {
+        Scene scene = written(0);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith("metadata/"));
+        scene.cluster.reboot("writer-1");
+        packedWrite(scene);
+        packedWrite(scene);
+        rotOpening(scene);
+        StoppedCluster stopped = losing(scene, Role.values());
+        stalled.lift();
+        acceptLoss(scene, stopped);
+
+        assertThat(scene.shard(0).chain().gaps()).map(Gap::from).containsExactly(1L);
+        assertThat(scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    void aLostCheckpointCostsNoWrite() {
+        Scene scene = written(0);
+        packedWrite(scene);
+        packedWrite(scene);
+        rotOpening(scene);
+        acceptLoss(scene, losing(scene, Role.values()));
+
+        assertThat(scene.shard(0).isOpen()).isTrue();
+        assertThat(scene.shard(0).chain().gaps()).map(Gap::from).containsExactly(3L);
     }
 
     @Test
@@ -157,7 +219,6 @@ final class RottenPacksTest {
     }
 
     @Test
-    @KnownBug(id = "hang-640", failsWith = "PUT /products/_doc/new")
     void aLostBlockThatTheIndexersNeedBecomesAGap() {
         Scene scene = written(2);
         SimBucket.Rule stalled =

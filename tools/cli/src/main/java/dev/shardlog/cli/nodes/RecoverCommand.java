@@ -51,7 +51,10 @@ public final class RecoverCommand extends CliCommand {
             out.println("Shards go on after a gap, so that no position is given twice.");
         } else if (result.losses().isEmpty()) {
             out.println(
-                    "No loss is known, but the log has not been read. A shard that finds writes missing after the start waits, and health says so.");
+                    "No loss is known, but the log has not been read. A shard that finds writes missing after the start waits, and health says so."
+                            + (acceptLoss
+                                    ? " Where the bucket has lost a part from inside a segment, the shard leaves a gap instead."
+                                    : ""));
         }
         out.println(
                 LocalCluster.exists(folder.dir)
