@@ -106,7 +106,7 @@ If so it gets 503, unless it would change nothing. A caller that still waits res
 | **After an equal order, at 0.1 s of silence on a new connection, or 2 s on a reused one** | Taken. No stock client opens a connection and then waits, and none gives up within 2 s. On a reused one, orders that only add are spared, and so are requests that a proxy has marked |
 | Nothing, but idle connections are closed at each order | Not built. Any request that crosses the closing would fail, searches too |
 
-**Cost.** Such an order takes one more commit. A program that repeats a deletion within two minutes, on a pooled connection that it has not used since before the first, gets one 503. That takes several hosts, whose clients resend, or a proxy that adds no header.
+**Cost.** Such an order takes one more commit. A program that repeats a deletion within two minutes, on a pooled connection that it has not used since before the first, gets one 503. That takes several hosts, whose clients resend, or a proxy that adds no header. The resend may take another idle connection; see [hang-2730](hang-2730.md).
 
 **Tests.** `LateRequestsTest.aLateCopyOfAnOrderChangesNothing` with `HELD`, for every route, and the four tests of reused connections beside it.
 

@@ -21,10 +21,12 @@ public final class Operators {
 
     private final Loop loop;
     private final Metadata metadata;
+    private final RepeatedDeletions repeated;
     private final Order.Intake intake;
 
     public Operators(Loop loop, Metadata metadata, Tokens tokens) {
-        this.intake = new Order.Intake(loop, metadata, tokens);
+        this.repeated = new RepeatedDeletions(metadata);
+        this.intake = new Order.Intake(loop, metadata, tokens, repeated);
         this.loop = loop;
         this.metadata = metadata;
     }
@@ -40,7 +42,7 @@ public final class Operators {
 
     /** For an order that deletes the indexes of its path. */
     public RouteTable.Endpoint deletion(RouteTable.Endpoint endpoint) {
-        return order(OrderSubjects::deletion, new RepeatedDeletions(metadata, this).guarding(endpoint));
+        return order(OrderSubjects::deletion, repeated.guarding(endpoint));
     }
 
     /** The latest that this node has. */

@@ -11,8 +11,8 @@ import dev.shardlog.cluster.Subjects;
 import dev.shardlog.cluster.ValueKey;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Order;
 import dev.shardlog.gateway.http.RouteTable;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  * copy that the network has held, and only a caller that still waits sends it again.
  *
  * <p>It does so only for clients that resend after a 503 by themselves. Any other would fail at a deletion that is meant.
+ *
+ * <p>Its notes also keep the {@link Order.Refusals}, each as a refused request for no index.
  */
-final class RepeatedDeletions {
+final class RepeatedDeletions implements Order.Refusals {
     /**
      * The last time that a list of names was asked for.
      *
@@ -52,11 +54,20 @@ final class RepeatedDeletions {
     private static final int MOST_KEPT = 4096;
 
     private final Metadata metadata;
-    private final Operators operators;
 
-    RepeatedDeletions(Metadata metadata, Operators operators) {
+    RepeatedDeletions(Metadata metadata) {
         this.metadata = metadata;
-        this.operators = operators;
+    }
+
+    @Override
+    public Command noting(ClusterState state, String subject) {
+        return noting(state, PREFIX + subject, new Asked(Set.of(), ElapsedTime.millis(state), metadata.nowMicros()));
+    }
+
+    @Override
+    public long recentVersion(ClusterState state, String subject) {
+        Asked last = recall(state, PREFIX + subject);
+        return last == null || isResendOverdue(last) ? 0 : state.versionOf(PREFIX + subject);
     }
 
     /** Goes before an endpoint that deletes the indexes of its path, inside its order. */
@@ -87,23 +98,21 @@ final class RepeatedDeletions {
         if (scopes.isEmpty() || !mayBeLateCopy(recall(state, key), scopes)) {
             return metadata.commit(noting(state, key, new Asked(scopes, elapsedMillis, null)));
         }
-        // As the order's own change, it overtakes the copies that arrive along with this one.
-        return operators
-                .commit(call, noting(state, key, new Asked(scopes, elapsedMillis, metadata.nowMicros())))
-                .<Done>thenApply(noted -> {
-                    throw Failure.retryable("nothing was deleted, because [" + call.indexes()
-                            + "] has been made since an equal request, of which this may be a late copy."
-                            + " If it is meant, send it again at once");
-                });
+        return call.asOrder()
+                .refuseUntilResent(
+                        noting(state, key, new Asked(scopes, elapsedMillis, metadata.nowMicros())),
+                        Failure.retryable("nothing was deleted, because [" + call.indexes()
+                                + "] has been made since an equal request, of which this may be a late copy."
+                                + " If it is meant, send it again at once"));
     }
 
     private boolean mayBeLateCopy(@Nullable Asked last, Set<String> scopes) {
-        if (last == null) {
-            return false;
-        }
+        return last != null && (!last.scopes().containsAll(scopes) || isResendOverdue(last));
+    }
+
+    private boolean isResendOverdue(Asked last) {
         Long refusedMicros = last.refusedMicros();
-        return !last.scopes().containsAll(scopes)
-                || (refusedMicros != null && Math.abs(metadata.nowMicros() - refusedMicros) > RESEND_WITHIN_MICROS);
+        return refusedMicros != null && Math.abs(metadata.nowMicros() - refusedMicros) > RESEND_WITHIN_MICROS;
     }
 
     private static @Nullable Asked recall(ClusterState state, String key) {

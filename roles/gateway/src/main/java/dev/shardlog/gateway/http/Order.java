@@ -39,13 +39,23 @@ public final class Order {
         MAY_UNDO
     }
 
+    /** Notes in the metadata of the orders that were refused as possible late copies, so that any node knows their resends. */
+    public interface Refusals {
+        Command noting(ClusterState state, String subject);
+
+        /** The version that the last such refusal made; 0 unless its resend may still come. */
+        long recentVersion(ClusterState state, String subject);
+    }
+
     /** Takes one node's orders. */
     public static final class Intake {
         private final Loop loop;
         private final Metadata metadata;
         private final Tokens tokens;
+        private final Refusals refusals;
 
-        public Intake(Loop loop, Metadata metadata, Tokens tokens) {
+        public Intake(Loop loop, Metadata metadata, Tokens tokens, Refusals refusals) {
+            this.refusals = refusals;
             this.loop = loop;
             this.metadata = metadata;
             this.tokens = tokens;
@@ -64,6 +74,7 @@ public final class Order {
     private final Loop loop;
     private final Metadata metadata;
     private final Tokens tokens;
+    private final Refusals refusals;
     private final Effect effect;
     private final Subjects subjects;
     private final ApiCall call;
@@ -85,6 +96,7 @@ public final class Order {
         this.loop = intake.loop;
         this.metadata = intake.metadata;
         this.tokens = intake.tokens;
+        this.refusals = intake.refusals;
         this.effect = effect;
         this.copies = Subjects.named("copies", subjects.yieldsTo() + new String(call.body(), UTF_8));
         ConnectionDate connection = call.arrival().connection();
@@ -114,12 +126,30 @@ public final class Order {
                         .filter(subject -> !subjects.overtakes().contains(subject))
                         .toList()
                 : List.of(repeats);
-        Command question =
-                new Command.Ordered(connection.version(), new Subjects(List.of(), rivals), Command.Put.NOTHING);
+        // A resend may take any of its client's idle connections, but it was sent after the refusal.
+        boolean isPooled = connection.kind() == ConnectionDate.Kind.REUSED;
+        long refusedAt = isPooled ? refusals.recentVersion(metadata.state(), repeats) : 0;
+        long since = refusedAt <= sentAt ? Math.max(refusedAt, connection.version()) : connection.version();
+        Command question = new Command.Ordered(since, new Subjects(List.of(), rivals), Command.Put.NOTHING);
         return metadata.commit(question, patience)
                 .handle((state, error) -> Optional.ofNullable(error))
-                .thenCompose(refusal -> refusal.map(error -> unlessDone(command, error))
+                .thenCompose(refusal -> refusal.map(error -> unlessDone(command, error)
+                                .exceptionallyCompose(failure -> isPooled && isOvertaken(failure)
+                                        ? awaitResend(failure)
+                                        : failedFuture(failure)))
                         .orElseGet(() -> commitAsOfArrival(command, patience)));
+    }
+
+    /** Refuses it as a possible late copy. The note is its one change, so it overtakes the copies that arrive along with it. */
+    public CompletableFuture<ClusterState> refuseUntilResent(Command note, Failure refusal) {
+        return commitAsOfArrival(note, loop.timings().metadataCall()).thenCompose(noted -> awaitResend(refusal));
+    }
+
+    /** It fails with the refusal, of which the running gateways know by the time that it is answered. */
+    private CompletableFuture<ClusterState> awaitResend(Throwable refusal) {
+        return metadata.commit(refusals.noting(metadata.state(), repeats))
+                .thenApply(this::startSpreading)
+                .thenCompose(noted -> failedFuture(refusal));
     }
 
     /** What overtook it may be a copy of its own, whose answer was lost. */

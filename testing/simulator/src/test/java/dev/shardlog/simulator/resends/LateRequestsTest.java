@@ -622,6 +622,47 @@ final class LateRequestsTest {
                 .isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"opensearch-go/4.3.0", "opensearch-py/3.0.0"})
+    void aResendMayTakeAnotherIdleConnectionButNoCopyMayFollowIt(String client) {
+        HttpHeaders headers = new DefaultHttpHeaders().set("User-Agent", client);
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        HttpServer.Silence idleElsewhere = silenceFromNow(OTHER, false);
+        deleteAndMakeBlueAgain(headers);
+
+        assertThat(deleteBlueAfter(idle, headers)).isEqualTo(503);
+        Answer resend = world.await(send(OTHER, "DELETE /blue", headers, false, idleElsewhere));
+        assertThat(resend.status()).as("the resend").isEqualTo(200);
+
+        doing("PUT /blue").run();
+        assertThat(deleteBlueAfter(idle, headers)).isEqualTo(503);
+    }
+
+    @Test
+    void copiesThatArriveTogetherOrFarApartDoNotPassForEachOthersResend() {
+        HttpServer.Silence opened = silenceFromNow(SLOW, true);
+        HttpServer.Silence idle = silenceFromNow(SLOW, false);
+        HttpServer.Silence idleElsewhere = silenceFromNow(OTHER, false);
+        HttpHeaders headers = new DefaultHttpHeaders();
+        deleteAndMakeBlueAgain(headers);
+
+        assertThat(List.of(
+                        send(SLOW, "DELETE /blue", headers, false, idle),
+                        send(OTHER, "DELETE /blue", headers, false, idleElsewhere)))
+                .map(copy -> world.await(copy).status())
+                .containsOnly(503);
+        assertThat(deleteBlueAfter(opened, headers)).as("on a new connection").isEqualTo(503);
+        world.runFor(Duration.ofSeconds(11));
+        assertThat(deleteBlueAfter(idle, headers)).as("a further copy").isEqualTo(503);
+    }
+
+    private void deleteAndMakeBlueAgain(HttpHeaders headers) {
+        doing("PUT /blue").run();
+        assertThat(deleteBlueAfter(silenceFromNow(SLOW, true), headers)).isEqualTo(200);
+        doing("PUT /blue").run();
+        world.runFor(Duration.ofSeconds(3));
+    }
+
     @Test
     void anIdleConnectionMayFollowOtherOrdersAboutItsIndex() {
         HttpServer.Silence idle = silenceFromNow(SLOW, false);
