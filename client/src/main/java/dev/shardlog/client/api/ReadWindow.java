@@ -21,7 +21,7 @@ final class ReadWindow {
     /** The first limit leaves room for as many again, up to this, so that a stray refusal causes no others. */
     private static final int MOST_ROOM = 128;
 
-    /** Its own refusals count too. If the limit ended while it held a flood back, the cluster would get all of that at once. */
+    /** After this, the limit ends once half of it is free. If it ended while it held a flood back, the cluster would get all of that at once. */
     private static final long OUTLASTS_REFUSALS_NS = Duration.ofSeconds(10).toNanos();
 
     private static final long FULL_FOR_NS = Duration.ofMillis(100).toNanos();
@@ -43,7 +43,7 @@ final class ReadWindow {
 
     /** If it admits the read, {@link #end} must follow. */
     synchronized boolean admit(long nowNs) {
-        if (Math.min(nowNs - refusedNs, nowNs - fullNs) > OUTLASTS_REFUSALS_NS) {
+        if (nowNs - refusedNs > OUTLASTS_REFUSALS_NS && underWay < limit / 2) {
             limit = Double.POSITIVE_INFINITY;
         }
         boolean admitted = underWay < limit;

@@ -72,6 +72,19 @@ class ReadWindowTest {
     }
 
     @Test
+    void burstsThatItRefusesDoNotProlongTheLimit() {
+        assertThat(window.admit(nowNs)).isTrue();
+        window.end(true, nowNs);
+        for (int burst = 0; burst < 4; burst++) {
+            offer(0, 3000);
+            offer(300, 1);
+        }
+        assertThat(refusedHere)
+                .as("refused 12 s after the cluster's last refusal")
+                .isZero();
+    }
+
+    @Test
     void theLimitLastsWhileItRefusesReads() {
         offer(30, 2000);
         while (window.admit(nowNs)) {
