@@ -9,6 +9,7 @@
 A gap at the tail lies ahead of every replica, and each decides there whether it must be rebuilt. A hole may lie behind one, for example one that is cut off when the loss is accepted. It would keep documents that the others lack.
 
 So a hole counts only from a link that also skips positions at the tail. A replica may cross those only if it has crossed every earlier gap beyond its snapshot. Before, it was enough to have been opened before them.
+Without that check, `HolesTest.aReplicaThatWasCutOffWithTheLostWriteIsRebuilt` fails.
 
 ## Options
 

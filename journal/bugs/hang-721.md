@@ -18,4 +18,8 @@ A drain waits while the store has less room than a shard's next segment, since t
 
 **Wrong guess.** That the room which a moved segment frees is not used again. With room for one and a half of four, in a simulated store that counts its real bytes, the drain ends within 30 s (`aDrainWithRoomForOneOfFourSegmentsUsesWhatEachFrees`). So the tester's store may have had just too little for one.
 
+**Failed attempt.** Where the store lacked room, the brokers' copy replaced the original at once, and its spare copy was left to follow in the freed room. In the simulator, the drain with room for half a segment then ended.
+But the bucket has no copy in between. With spare packs refused, as when something else takes that room, and the brokers' disks lost a minute later, all four shards lost writes that had been safe in the bucket.
+With the packs allowed, none did. It trades a wait for a risk, which `archive=off` already offers, so it was not kept.
+
 **Not tried.** Keeping the original as the spare copy, or moving a segment in parts. Each changes when history may be deleted.
