@@ -1,10 +1,13 @@
 package dev.shardlog.node.warmup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.loglet.Backend;
@@ -64,6 +67,7 @@ final class ToyNodes {
 
     /** @param backend the one that it serves, or empty */
     Presence join(String name, Role role, String backend) {
+        networkOf(name).serve(Witness.Note.class, note -> completedFuture(new Witness.Synced()));
         return new Membership(loop, metadata, new Member(name, role, "", backend, addressOf(name), "", 0, Liveness.UP));
     }
 
