@@ -105,8 +105,12 @@ record CsvLayout(
     /** It starts with two or more cells that could be names. It is as wide as the table, or nothing tells the table's first row from the others. */
     private static boolean mayBeHeader(Row row, List<Row> table) {
         return row.filled() > 1
-                && row.stripped().stream().allMatch(cell -> cell.matches("[\\p{L}_][\\p{L}_ .-]*"))
-                && (row.cells().size() == commonestWidth(table) || !namesNumbers(table));
+                && ((row.cells().size() == commonestWidth(table) && allMatch(row, "[\\p{L}_][\\p{L}_ .-]*"))
+                        || (!namesNumbers(table) && allMatch(row, "[\\p{L}_][^:]*")));
+    }
+
+    private static boolean allMatch(Row row, String pattern) {
+        return row.stripped().stream().allMatch(cell -> cell.matches(pattern));
     }
 
     /** Whether the first row has a cell without digits above a column in which most rows have some. */

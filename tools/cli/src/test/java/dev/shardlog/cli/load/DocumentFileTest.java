@@ -288,6 +288,8 @@ class DocumentFileTest {
     void aHeaderThatIsShorterThanItsRowsIsNotTakenForATitle() {
         for (String file : List.of(
                 "name,colour\nkettle,red,steel\ntoaster,blue,plastic\n",
+                "name,colour1\nkettle,red,steel\ntoaster,blue,plastic\n",
+                "name,colour (main)\nkettle,red,steel\ntoaster,blue,plastic\n",
                 "name;colour;size\nkettle;red;big;steel;new;sold\ntoaster;blue;small;plastic;used;free\n")) {
             assertThatThrownBy(() -> read("f.csv", file)).as(file).hasMessageContaining("line 1 may be a title");
         }
