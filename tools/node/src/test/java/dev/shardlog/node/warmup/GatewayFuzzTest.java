@@ -1,6 +1,7 @@
 package dev.shardlog.node.warmup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -8,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.gateway.Gateway;
@@ -271,6 +273,8 @@ class GatewayFuzzTest {
     }
 
     private static Membership join(SimNode node, MetadataClient metadata, Role role) {
+        // The writer releases nothing without a quorum of witnesses.
+        node.network().serve(Witness.Note.class, note -> completedFuture(new Witness.Synced()));
         return new Membership(
                 node, metadata, new Member(node.name(), role, "", "", node.address(), "", 0, Liveness.UP));
     }
