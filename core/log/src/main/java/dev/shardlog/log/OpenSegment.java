@@ -5,6 +5,7 @@ import static dev.shardlog.runtime.Invariants.require;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.ArrayDeque;
 
 /** A segment that this writer is appending to, and how far it has got. */
@@ -208,6 +209,11 @@ public final class OpenSegment implements Loglet.Listener {
     /** See {@link Loglet.Appender#isOvertaken}. */
     public boolean isOvertaken() {
         return appender.isOvertaken();
+    }
+
+    /** See {@link Loglet.Appender#unluckyWait}. */
+    public Duration unluckyWait() {
+        return appender.unluckyWait();
     }
 
     /** Whether it takes a cut to make durable what it has been given, or to settle which segment holds that. */

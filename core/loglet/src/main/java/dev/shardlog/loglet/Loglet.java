@@ -78,6 +78,11 @@ public interface Loglet {
             return false;
         }
 
+        /** How long bad luck alone could keep a block waiting, by its servers' recent answers. Zero if there are none, or most were slow. */
+        default Duration unluckyWait() {
+            return Duration.ZERO;
+        }
+
         /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
         void close();
     }

@@ -156,7 +156,7 @@ public final class LateServices {
     private boolean beats(UploadWaits rival, UploadWaits own, long handicapNs) {
         boolean isSlower = isSlow(own, handicapNs)
                 && rival.isKnown(TRIAL_GAP)
-                && own.steadyNs() >= 2 * Math.max(rival.expectedNs(), rival.usualNs());
+                && own.steadyNs() - own.queueingNs() >= 2 * Math.max(rival.expectedNs(), rival.usualNs());
         return isSlower || (rival.hasOvertaken(own) && isStuck(rival, own, own.oldestNs() - handicapNs));
     }
 
@@ -169,7 +169,8 @@ public final class LateServices {
 
     /** Where the limit would be beyond that for leaving the backend, the store is slow, and waits vary too much to compare. */
     private boolean isStuck(UploadWaits rival, UploadWaits own, long waitNs) {
-        long limitNs = Math.max(leastNs(), (long) (UNUSUAL * Math.max(own.usualNs(), rival.expectedNs())));
+        long unusualNs = (long) (UNUSUAL * Math.max(own.usualNs(), rival.expectedNs()));
+        long limitNs = Math.max(leastNs(), Math.max(unusualNs, own.tailNs()));
         return waitNs >= limitNs && limitNs <= loop.timings().slowAppend().toNanos();
     }
 

@@ -6,6 +6,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ final class ObjectAppender implements Loglet.Appender {
     @Override
     public boolean isOvertaken() {
         return link.isOvertaken();
+    }
+
+    @Override
+    public Duration unluckyWait() {
+        return Duration.ofNanos(link.waits().unluckyNs());
     }
 
     @Override

@@ -16,6 +16,9 @@ final class UploadWaits {
 
     private static final Duration STALE_AFTER = Duration.ofMinutes(2);
 
+    /** A sound store seldom exceeds the usual wait by more than this many mean deviations. */
+    private static final int TAIL_DEVIATIONS = 6;
+
     private final Loop loop;
 
     /** When each unanswered upload was sent, oldest first. */
@@ -23,7 +26,9 @@ final class UploadWaits {
 
     private int samples;
     private long usualNs;
+    private long deviationNs;
     private long recentNs;
+    private long firstConfirmedNs;
     private long lastNs;
     private long confirmedNs = Long.MIN_VALUE;
 
@@ -44,15 +49,19 @@ final class UploadWaits {
             long nowNs = loop.awakeNs();
             lastNs = nowNs - sentAtNs;
             samples = isStale() ? 1 : Math.min(LEAST_SAMPLES, samples + 1);
-            recentNs = blended(recentNs, RECENT_NS);
-            usualNs = blended(usualNs, USUAL_NS);
+            firstConfirmedNs = samples == 1 ? nowNs : firstConfirmedNs;
+            recentNs = blended(recentNs, lastNs, RECENT_NS);
+            usualNs = blended(usualNs, lastNs, USUAL_NS);
+            deviationNs = blended(deviationNs, Math.abs(lastNs - usualNs), USUAL_NS);
             confirmedNs = nowNs;
         }
     }
 
-    private long blended(long meanNs, long memoryNs) {
-        double weight = samples < LEAST_SAMPLES ? 1 : (double) (loop.awakeNs() - confirmedNs) / memoryNs;
-        return meanNs + (long) (Math.min(1.0 / samples, weight) * (lastNs - meanNs));
+    /** The first answers often share one put, so they count for no more than the time that they cover. */
+    private long blended(long meanNs, long sampleNs, long memoryNs) {
+        long coveredNs = Math.clamp(loop.awakeNs() - firstConfirmedNs, 1, memoryNs);
+        double weight = samples < LEAST_SAMPLES ? 1 : (double) (loop.awakeNs() - confirmedNs) / coveredNs;
+        return meanNs + (long) (Math.min(1.0 / samples, weight) * (sampleNs - meanNs));
     }
 
     /** Drops what its answers have shown so far. */
@@ -68,9 +77,24 @@ final class UploadWaits {
         return isIdle() ? 0 : loop.awakeNs() - sentNs.getFirst();
     }
 
-    /** What its uploads have taken over the last seconds. This and the next two are zero if nothing is known. */
+    /** What its uploads have taken over the last seconds. This and the next five are zero if nothing is known. */
     long usualNs() {
         return isStale() ? 0 : usualNs;
+    }
+
+    /** What the slowest of them take, going by how much they vary. */
+    long tailNs() {
+        return isStale() ? 0 : usualNs + TAIL_DEVIATIONS * deviationNs;
+    }
+
+    /** What the rarest may take. Where the usual wait is itself too long, luck is no excuse. */
+    long unluckyNs() {
+        return usualNs() < loop.timings().slowAppend().toNanos() ? tailNs() * 3 / 2 : 0;
+    }
+
+    /** About how long its uploads wait for earlier ones that were unlucky. A lone trial append does not. */
+    long queueingNs() {
+        return isStale() ? 0 : 2 * deviationNs;
     }
 
     /** What its uploads take now, leaving out one that is unlucky. */

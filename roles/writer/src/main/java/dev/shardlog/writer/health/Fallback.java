@@ -317,8 +317,9 @@ public final class Fallback {
                     .filter(refuge -> isSilent ? answersKnocks : !queued && refuge.servedBy() == Role.BROKER)
                     .forEach(refuge -> trialsOn(refuge).tryIfDue());
         }
+        boolean isUnlucky = answersKnocks && health.trusts(backend) && progress.mayBeUnlucky();
         boolean isDead = isLate
-                ? stalled.compareTo(limit) >= 0
+                ? stalled.compareTo(limit) >= 0 && !isUnlucky
                 : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0 && !answersKnocks;
         // Servers that run and confirm nothing may wait for disks that the refuge shares, so that must show that it
         // does not.
@@ -335,6 +336,7 @@ public final class Fallback {
                     "has stopped answering",
                     stalled.compareTo(PROBE_GAP) > 0 ? stalled.minus(PROBE_GAP) : Duration.ZERO);
         } else if (isLate
+                && !isUnlucky
                 && progress.oldestWait().compareTo(timings.lateAppend()) >= 0
                 && !queued
                 && refuges(backend, Standing.TRUSTED).anyMatch(other -> doesBetter(other, progress.oldestWait()))) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** For how long one shard has been waiting. It is sampled once a tick, on the clock that stands still in a pause. */
 public final class StallTimer {
-    /** The segment had been given this much by then. */
-    private record Sample(long length, long atNs) {}
+    /** The segment had been given this much by {@code atNs}. Until {@code excusedUntilNs}, its wait may be bad luck. */
+    private record Sample(long length, long atNs, long excusedUntilNs) {}
 
     /** A segment that has waited for so many ticks is late by any measure. */
     private static final int MAX_SAMPLES = 256;
@@ -24,6 +24,7 @@ public final class StallTimer {
     private long stalledSinceNs;
     private long unreleasedSinceNs;
     private long heldSinceNs;
+    private long movedNs = Long.MIN_VALUE;
     private long nowNs;
     private boolean stranded;
     private boolean justReleased;
@@ -62,7 +63,10 @@ public final class StallTimer {
                     && sampled != null
                     && sampled.isOvertaken()
                     && backend.equals(awaited)) {
-                unconfirmed.add(new Sample(segment.durableLength() + 1, oldest.atNs()));
+                // Only a write's first move renews its excuse, so that shards cannot hop about in a brownout.
+                long excusedUntilNs = oldest.atNs() < movedNs ? oldest.excusedUntilNs() : excusedUntilNs(sampled);
+                movedNs = nowNs;
+                unconfirmed.add(new Sample(segment.durableLength() + 1, oldest.atNs(), excusedUntilNs));
             }
         }
         awaited = backend;
@@ -81,8 +85,23 @@ public final class StallTimer {
             heldSinceNs = nowNs;
         }
         if (segment.isAwaited() && unconfirmed.size() < MAX_SAMPLES) {
-            unconfirmed.addLast(new Sample(segment.appendedLength(), nowNs));
+            unconfirmed.addLast(new Sample(segment.appendedLength(), nowNs, excusedUntilNs(segment)));
         }
+    }
+
+    private long excusedUntilNs(OpenSegment segment) {
+        return nowNs
+                + Math.min(
+                        segment.unluckyWait().toNanos(),
+                        loop.timings().lateAppend().toNanos());
+    }
+
+    /**
+     * Whether bad luck could explain the oldest block's wait, by how long the same servers took before it was sent. A block that
+     * is sent again to another server needs that time again.
+     */
+    boolean mayBeUnlucky() {
+        return !unconfirmed.isEmpty() && nowNs < unconfirmed.getFirst().excusedUntilNs();
     }
 
     /** For how long the awaited backend has made no progress, with this shard or with those queued before it. */
