@@ -32,7 +32,7 @@ The hard part was a store that is slow for all, where an idle service is truly q
 | The wait must also be 2.25 times the service's own usual one | 850 to 1,270 | Returns after a fixed time, which restart waits too. Shards also went back to a hung service |
 | Two rivals must be quick, and a return needs six trials | 730 to 880 | A few writers still move once, and some then fall back once |
 
-Two more were found by tests: a dead service stayed avoided after its restart, and one unlucky trial in six doubled a fifth of the probations.
+[Later](bugs/hang-2591.md), the limits came to allow for how much the waits vary. Two more were found by tests: a dead service stayed avoided after its restart, and one unlucky trial in six doubled a fifth of the probations.
 
 ## What it gains
 
