@@ -78,7 +78,7 @@ With no bucket, writes went on 13 s after an upgrade from 0.6.0, and 11 s after 
 **Cost.** If most members restart together, or a cluster is new, writers and indexers do not join while the bucket is away. A lone member's restart counts, though writers that run go on.
 The way out is to stop and `declare-lost` the services that health names. A power loss with a sound bucket, and a rolling restart of three members without one, cost what they did.
 
-**Met on the way.** On an idle store, members that restarted in turn could count as having restarted together, since no change lay between. The 7 s had hidden that. The leader now makes a version a second after a restart, unless others have (`membersThatRestartInTurnNeedNoBucket`).
+**Met on the way.** On an idle store, members that restarted in turn could count as having restarted together, since no change lay between. The 7 s had hidden that. The leader now makes a version a second after a restart, unless others have (`membersThatRestartInTurnNeedNoBucket`). At first it did so also where no node reads a bucket, and so no doubt is raised; the metadata's `RandomFaultsTest` caught that needless version.
 
 **Tests.** `ColdStartTest.aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers`, which was expected to fail, and `anOperatorCanGoOnWithoutTheBucket`. `BucketOutageTest` demanded writes after such a start, and now demands the wait.
 

@@ -278,7 +278,9 @@ final class Consensus {
         isPassingRestarts = !knowsLeader();
         if (isPassingRestarts) {
             loop.schedule(RESTART_PAUSE, this::passRestarts);
-        } else if (leads() && restarts.needChangeAfter(feed.state().version())) {
+        } else if (leads()
+                && ArchiveDoubt.canBeSettled(feed.state())
+                && restarts.needChangeAfter(feed.state().version())) {
             loop.detach(commit(Command.Put.NOTHING, null));
         }
     }
