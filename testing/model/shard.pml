@@ -55,7 +55,9 @@ byte sealing[OWNERS] = NONE;
 byte found[OWNERS] = NONE;
 byte looking[OWNERS] = NONE; /* an earlier owner's announced segment, in which it has yet to look */
 bit adopting[OWNERS];
+#ifdef GUESS
 byte guessed[OWNERS] = NONE; /* how many blocks it has found under the id that follows the open segment's */
+#endif
 
 /* What the outside has been told. */
 byte acknowledgedBy[POSITIONS] = NONE;
@@ -63,9 +65,20 @@ byte shownIn[POSITIONS] = NONE;
 
 hidden byte p, q, holder, mark;
 
+/* A backend that no segment is on is left out, since its variables would take room in every state. */
+#define USES(backend) (FIRST == backend || LATER == backend)
+
 #include "contract.pml"
+#if USES(BROKERS)
 #include "brokers.pml"
+#else
+#define BROKERS_HOLD(s, at) false
+#endif
+#if USES(OBJECTS)
 #include "objects.pml"
+#else
+#define OBJECTS_HOLD(s, at) false
+#endif
 #ifdef REBUILD
 #include "rebuild.pml"
 #endif
@@ -219,11 +232,13 @@ proctype Owner(byte me) {
            oldEnd = found[me];
            sealing[me] = NOTE(sealing[me], oldEnd - 1);
            found[me] = NONE;
+#ifdef GUESS
            if
            :: guessed[me] != NONE && sealing[me] == after[sealing[me]] + 1 -> found[me] = start[sealing[me]] + guessed[me];
            :: else;
            fi;
            guessed[me] = NONE;
+#endif
        }
     :: d_step { /* Propose the end that was found. */
            found[me] != NONE && !FINDS_ROLL;
@@ -236,7 +251,9 @@ proctype Owner(byte me) {
            :: else;
            fi;
            oldEnd = NONE;
+#ifdef GUESS
            guessed[me] = NONE;
+#endif
            released = found[me];
            flushed = released;
            bridge(sealing[me], released);
@@ -409,18 +426,28 @@ init {
         for (n : 0 .. OWNERS - 1) {
             run Owner(n);
             run ContractSealer(n);
+#if USES(BROKERS)
             run BrokerSealer(n);
+#endif
+#if USES(OBJECTS)
             run ObjectSealer(n);
+#endif
         }
         for (n : 0 .. SEGMENTS - 1) {
             run Link(n);
             if
             :: BACKEND_OF(n) == CONTRACT -> run ContractSegment(n);
+#if USES(BROKERS)
             :: BACKEND_OF(n) == BROKERS -> run Copy(n, 0); run Copy(n, 1); run Copy(n, 2);
+#endif
+#if USES(OBJECTS)
             :: BACKEND_OF(n) == OBJECTS -> run Uploader(n);
+#endif
             fi;
         }
-        if :: FIRST == BROKERS || LATER == BROKERS -> run Broker(0); run Broker(1); run Broker(2); :: else fi;
+#if USES(BROKERS)
+        run Broker(0); run Broker(1); run Broker(2);
+#endif
         run Promises();
 #ifdef REBUILD
         run Rebuild();
