@@ -61,6 +61,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Zones in the bundled store](guests-in-other-zones.md) | A key whose holders share a zone gets a copy in another |
 | [Where a write on objects waits](wait-on-objects.md) | Each stage, beside the least that the store allows |
 | [Uploads under a heavy load](heavy-uploads.md) | More PUTs as the load grows, spaced packing, and a longer lead-in |
+| [Holes](holes.md) | An accepted loss inside a segment becomes a gap, and the rest is kept |
 | [Following a move](following-a-move.md) | Nodes take the new bucket from their own files, and services start over inside their process |
 | [A mirror in another bucket](mirror.md) | The log is packed again, and marks say what is whole |
 | [Checking a second bucket](checking-a-second-bucket.md) | A copy counts once its own checksums pass in the target |

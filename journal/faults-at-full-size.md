@@ -35,3 +35,24 @@ It took 21 minutes and about 90 core-hours. The probe's counters and keyed bulks
 The script that makes new fields gave up on one append after two minutes, and then counted 388 of its 400 documents. That append was never acknowledged.
 
 Setting `partitions=40 replicas=3` under the load took two minutes, with no failed request of the probe's.
+
+## The second run, with the fixes
+
+It took 23 minutes and about 100 core-hours, on other machines of the same sizes. Their hosts stole more: 20 to 45% of one writers' machine throughout the last fault. Each event ran once, so **the two runs are no controlled comparison.**
+It began at 07ac7824a. That commit's warm-up waited a minute at every start ([hang-2760](bugs/hang-2760.md)), which this run showed. It was mended meanwhile, and the nodes returned from a second power loss on c6795951d, with a second catalog beside the first.
+
+| Event | Required | First run | Now |
+|---|---|---|---|
+| No fault | No election | None in six minutes | None in about eight |
+| Power loss everywhere: a request to every shard | 45 s | 56 to 106 | **39 to 41** |
+| A `_bulk` with a key, which needs a replica for its outcomes | | Not counted | 65 to 88 |
+| Searches | 90 s | 431, and only without load | **135 to 137, a miss.** They came back under the full load |
+| The same with the late warm-up: writes, and searches | | | 86 to 103, and 150 to 155 |
+| A zone returns: green | 60 s | 80 | **139, a miss** |
+| The longest write at the other zones: at the loss, and after the return | | 3.4 and 7.9 | 12.2 and 13.5 |
+| Queries at the other zones | None fails | Slow for 40 s | **Some failed,** and none was answered for 16 s |
+
+The zone's switch was to brokers in the first run, and to objects in the second. There the metadata also had six terms in 6 s, 73 s after the zone's return. [hang-2004](bugs/hang-2004.md) and [hang-2011](bugs/hang-2011.md) have the traces.
+
+Nothing was lost or wrong. `bench` found its 31.6 and 24.7 million acknowledged writes in the log once, at their positions. Both indexes equalled their replay, and all copies of the 256 shards agreed.
+Its first load judged `switches_converge` broken, since it did not know of the order. The probe's counters and keyed bulks were exact, as were the counts after new fields and swaps.
