@@ -322,7 +322,7 @@ public final class SimCluster {
         heaps.put(name, parts.heap);
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members, releases.of(name)));
-            case COORDINATOR -> parts.startCoordinator(strayBuckets.getOrDefault(name, bucket), root);
+            case COORDINATOR -> parts.startCoordinator(() -> strayBuckets.getOrDefault(name, bucket), root);
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG ->
@@ -566,7 +566,7 @@ public final class SimCluster {
         return world;
     }
 
-    /** Gives a node this bucket from its next start on. */
+    /** Gives a node this bucket from its next start on. A coordinator takes it as soon as it needs one. */
     public void setBucket(String name, SimBucket other) {
         strayBuckets.put(name, other);
     }

@@ -52,8 +52,12 @@ import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Builds each role on a simulated process, as a real node does on its host. */
 public final class SimRoles {
@@ -105,7 +109,8 @@ public final class SimRoles {
         return member;
     }
 
-    void startCoordinator(SimBucket bucket, String root) {
+    void startCoordinator(Supplier<SimBucket> named, String root) {
+        AtomicReference<SimBucket> taken = new AtomicReference<>(named.get());
         OrphanedBackends orphans = new OrphanedBackends(
                 node,
                 () -> LogArchive.sweptBy(metadata.state(), node.name()),
@@ -113,12 +118,13 @@ public final class SimRoles {
                         new RecoverableBucket(
                                 node,
                                 metadata,
-                                bucket.view(node, folderOf(root, backend)),
+                                Objects.requireNonNull(taken.get()).view(node, folderOf(root, backend)),
                                 presence,
                                 ObjectLog.DATA_PREFIX,
                                 null),
                         new BackendRegistry(metadata, backend),
-                        BucketRecord.ofBackend(metadata, backend)::read));
+                        BucketRecord.ofBackend(metadata, backend)::read),
+                () -> CompletableFuture.completedFuture(!named.get().equals(taken.getAndSet(named.get()))));
         metadata.onChange(orphans::update);
         var _ = new Coordinator(
                 node, network, metadata, orphans.reporting(presence), backends, reader(Duration.ZERO)::tails);

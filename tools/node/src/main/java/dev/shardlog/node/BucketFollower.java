@@ -61,7 +61,7 @@ public final class BucketFollower {
             return completedFuture(null);
         }
         isAsked = false;
-        return worker.run(node.keyring()::takeOtherBucket)
+        return worker.run(node::takeOtherBucket)
                 .thenCompose(taken -> taken
                         ? reopen.get().thenRun(() -> addresses = node.bucket().addresses())
                         : completedFuture(null));

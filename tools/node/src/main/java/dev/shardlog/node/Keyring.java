@@ -123,7 +123,8 @@ final class Keyring {
 
     private void load() throws IOException {
         Secrets next = readSecrets();
-        if (!needsKeys() || namesOtherBucket()) {
+        // A coordinator takes its files' bucket whenever it needs one, so it needs no restart.
+        if (!needsKeys() || namesOtherBucket() || (config.role() == Role.COORDINATOR && addsOrRemovesKeys(next))) {
             take(next, place, bucket);
         } else if (addsOrRemovesKeys(next)) {
             throw Failure.invalid("adding or removing the bucket's keys needs a restart");
@@ -133,7 +134,8 @@ final class Keyring {
     }
 
     private boolean needsKeys() {
-        return EnumSet.of(Role.INDEXER, Role.OBJECT_LOG, Role.OBJECT_STORE).contains(config.role());
+        return EnumSet.of(Role.INDEXER, Role.OBJECT_LOG, Role.OBJECT_STORE, Role.COORDINATOR)
+                .contains(config.role());
     }
 
     /** The keys in the files are then that one's. */

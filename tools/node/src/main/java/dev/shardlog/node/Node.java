@@ -182,6 +182,11 @@ public final class Node implements AutoCloseable {
         return keyring.bucket();
     }
 
+    /** Whether its files name a bucket that needs a new client, which is {@link #bucket} from now on. This blocks. */
+    public boolean takeOtherBucket() {
+        return keyring.takeOtherBucket();
+    }
+
     public Disk disk() throws IOException {
         return diskMonitor.timed(decorator.disk(data.disk()));
     }

@@ -234,6 +234,19 @@ class KeyringTest {
     }
 
     @Test
+    void aCoordinatorTakesNewKeysAndNeedsNoRestartToGoWithoutAny() throws IOException {
+        Peer coordinator = new Peer("coordinator-1");
+        String authorities = Files.readString(dir.resolve("ca.pem"));
+        coordinator.change(NEW, authorities);
+        assertThat(coordinator.keyring.bucket().keys()).isEqualTo(new BucketConfig.Keys("a", "new"));
+
+        coordinator.change(NEW.substring(0, NEW.indexOf(", bucket")), authorities);
+        assertThat(coordinator.keyring.problems()).isEmpty();
+        assertThat(coordinator.keyring.takeOtherBucket()).isTrue();
+        assertThat(coordinator.keyring.bucket().keys()).isNull();
+    }
+
+    @Test
     void halfReplacedFilesChangeNothingAndShowInHealth() throws IOException {
         Peer one = new Peer("broker-1");
         Peer other = new Peer("broker-2");

@@ -34,13 +34,22 @@ public final class OrphanedBackends {
     private final Loop loop;
     private final Supplier<List<String>> due;
     private final Function<String, Folder> opener;
+    private final Supplier<CompletableFuture<Boolean>> takeOtherBucket;
     private final Map<String, Watch> watches = new TreeMap<>();
 
-    /** @param due the backends whose services have all left, and that fall to this node */
-    public OrphanedBackends(Loop loop, Supplier<List<String>> due, Function<String, Folder> opener) {
+    /**
+     * @param due the backends whose services have all left, and that fall to this node
+     * @param takeOtherBucket says whether the node's files name another bucket, which {@code opener} uses from then on
+     */
+    public OrphanedBackends(
+            Loop loop,
+            Supplier<List<String>> due,
+            Function<String, Folder> opener,
+            Supplier<CompletableFuture<Boolean>> takeOtherBucket) {
         this.loop = loop;
         this.due = due;
         this.opener = opener;
+        this.takeOtherBucket = takeOtherBucket;
     }
 
     /** Call when more backends may be due. Until one is, no bucket is opened. */
@@ -77,17 +86,19 @@ public final class OrphanedBackends {
         }
 
         boolean isDue() {
-            return hasLabel && due.get().contains(backend);
+            return hasLabel && isWanted();
+        }
+
+        private boolean isWanted() {
+            return equals(watches.get(backend)) && due.get().contains(backend);
         }
 
         private void check(Folder folder) {
-            CompletableFuture<Boolean> found = !due.get().contains(backend)
-                    ? completedFuture(false)
-                    : folder.label()
-                            .get()
-                            .thenCompose(id -> id.isPresent()
-                                    ? BucketLabel.isIn(folder.bucket(), id.get())
-                                    : completedFuture(false));
+            if (!equals(watches.get(backend))) {
+                return;
+            }
+            CompletableFuture<Boolean> found = (isWanted() ? followFiles() : Done.now())
+                    .thenCompose(followed -> isWanted() ? showsLabel(folder) : completedFuture(false));
             loop.after(
                     found.handle((present, unreachable) -> {
                         hasLabel = unreachable == null && present;
@@ -95,5 +106,23 @@ public final class OrphanedBackends {
                     }),
                     () -> loop.schedule(LABEL_PERIOD, () -> check(folder)));
         }
+    }
+
+    /** The cluster may have moved since this node started. Every folder is then opened anew. */
+    private CompletableFuture<Done> followFiles() {
+        return takeOtherBucket.get().thenApply(taken -> {
+            if (taken) {
+                watches.clear();
+                update();
+            }
+            return Done.DONE;
+        });
+    }
+
+    private static CompletableFuture<Boolean> showsLabel(Folder folder) {
+        return folder.label()
+                .get()
+                .thenCompose(
+                        id -> id.isPresent() ? BucketLabel.isIn(folder.bucket(), id.get()) : completedFuture(false));
     }
 }

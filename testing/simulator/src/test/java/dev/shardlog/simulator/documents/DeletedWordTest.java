@@ -164,9 +164,17 @@ class DeletedWordTest {
         expectErased(scene, () -> {});
     }
 
-    @Test
-    void itLeavesTheSparePacksOfTheLastServiceInAClusterWithoutIndexers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itLeavesTheSparePacksOfTheLastServiceInAClusterWithoutIndexers(boolean startedOnAnotherBucket) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, RETENTION), BROKERS);
+        if (startedOnAnotherBucket) {
+            String coordinator = scene.cluster.names(Role.COORDINATOR).getFirst();
+            scene.cluster.setBucket(coordinator, scene.cluster.otherBucket());
+            scene.cluster.reboot(coordinator);
+            scene.cluster.awaitGreen();
+            scene.cluster.setBucket(coordinator, scene.cluster.bucket());
+        }
         scene.allowCleanup();
         long position = scene.call(0).await().position();
         scene.until(

@@ -10,6 +10,7 @@ import dev.shardlog.node.Node;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.cleanup.OrphanedBackends;
 import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 
 /** A coordinator. It uses the bucket only to clean up after object-log services that have been removed. */
@@ -18,11 +19,13 @@ final class CoordinatorRole {
 
     static void start(Node node, Host host) {
         host.build(() -> {
+            Worker worker = host.loop().worker("bucket");
             OrphanedBackends orphans = new OrphanedBackends(
                     host.loop(),
                     () -> LogArchive.sweptBy(
                             host.metadata().state(), node.config().name()),
-                    backend -> folderOf(node, host, backend));
+                    backend -> folderOf(node, host, backend),
+                    () -> worker.run(node::takeOtherBucket));
             host.metadata().onChange(orphans::update);
             Backends backends = new Backends(host);
             LogReader log = new LogReader(host.loop(), host.network(), host.metadata(), backends, Duration.ZERO);
