@@ -16,7 +16,7 @@
 | Failures, by seed from 1 | Before | Now |
 |---|---|---|
 | A switch to a slow store | 5 of 40 | 0 of 40 |
-| A store that grows slow by steps | 4 of 40 | 0 of 40, before the last two rules were added |
+| A store that grows slow by steps | 4 of 40 | 0 of 40 |
 
 The rules are still statistical, so some draw will fail them.
 

@@ -32,6 +32,7 @@ public final class LeadIn implements Loglet.Listener {
     private long roundEnd;
     private long roundBytes;
     private long roundBeganNs;
+    private long endedNs;
     private int rounds;
     private int quickInARow;
     private boolean wasSlow;
@@ -76,6 +77,11 @@ public final class LeadIn implements Loglet.Listener {
 
     boolean isOver() {
         return over;
+    }
+
+    /** Whether it ended so long ago that the path may be cold again. */
+    boolean isStale() {
+        return over && loop.hasBeenAwake(endedNs, loop.timings().leadIn());
     }
 
     boolean hasBeenConfirmed() {
@@ -125,6 +131,7 @@ public final class LeadIn implements Loglet.Listener {
     public void end() {
         if (!over) {
             over = true;
+            endedNs = loop.awakeNs();
             appender.close();
             onOver.run();
         }

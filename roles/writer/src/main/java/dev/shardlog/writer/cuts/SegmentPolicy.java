@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides where a shard's log belongs, and when it should start a new segment. */
 public final class SegmentPolicy {
@@ -215,7 +216,9 @@ public final class SegmentPolicy {
                 pacer.count(log);
             }
         } else {
-            owned.lead(null);
+            if (!outlastsHiccup(owned.leadIn(), shard.target(), present)) {
+                owned.lead(null);
+            }
             if (!log.isBridging()
                     && !log.current().isBroken()
                     && log.unconfirmedOpening() == null
@@ -230,6 +233,14 @@ public final class SegmentPolicy {
                 pacer.count(log);
             }
         }
+    }
+
+    /** A target on full cores is often out of reach for a moment. A lead-in that began again each time might never end. */
+    private static boolean outlastsHiccup(@Nullable LeadIn leadIn, String target, String present) {
+        return leadIn != null
+                && !target.equals(present)
+                && leadIn.destination.backend().equals(target)
+                && !leadIn.isStale();
     }
 
     /** A link that meets an outage has each write sent twice until that ends, and an outage takes a while to show. So it asks first. */
