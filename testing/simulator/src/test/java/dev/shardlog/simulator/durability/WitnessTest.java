@@ -199,6 +199,23 @@ class WitnessTest {
         assertThat(rig.scene.call(0).await().position()).isEqualTo(1);
     }
 
+    /** A new disk counts as emptied for 10 s, and health is green sooner. */
+    @Test
+    @KnownBug(id = "hang-2761", failsWith = "(emptied)")
+    void aReplacedDiskHoldsNoShardOnceTheClusterIsGreen() {
+        Rig rig = new Rig(OBJECTS, 3);
+        String heir = rig.cluster.add(Role.WRITER);
+        rig.cluster.add(Role.OBJECT_LOG);
+        rig.kill(List.of("metadata-3"));
+        rig.cluster.start("metadata-3", new SimDisk(rig.scene.world.random()));
+        rig.cluster.awaitGreen();
+        rig.kill(List.of("writer-1", "object-log-1"));
+        rig.scene.runMillis(30_000);
+
+        assertThat(rig.cluster.condition(heir).waitingFor()).isEmpty();
+        assertThat(rig.scene.shard(0).isOpen()).isTrue();
+    }
+
     /** Every node answers, with just what it would hold had the write never been sent. */
     @Test
     @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
