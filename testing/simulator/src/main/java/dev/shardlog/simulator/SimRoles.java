@@ -203,6 +203,7 @@ public final class SimRoles {
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
     MovableBucket startIndexer(SimBucket bucket, String root) {
+        bucket.setPadding(ManifestPadding::of);
         BucketRecord record = BucketRecord.ofSnapshots(metadata);
         MovableBucket checked = new MovableBucket(
                 node,

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,6 +85,8 @@ public final class SimBucket {
     private final List<Interception<Call>> replyHolds = new ArrayList<>();
     private final long[] counts = new long[Verb.values().length];
     private final Set<String> damagedKeys = new HashSet<>();
+    private final Map<String, Integer> paddings = new HashMap<>();
+    private ToIntBiFunction<String, byte[]> padder = (key, contents) -> 0;
     private long putBytes;
     private long capacityBytes = Long.MAX_VALUE;
     private Predicate<String> isCapped = key -> true;
@@ -182,6 +185,11 @@ public final class SimBucket {
     /** The same for a rule that no answer about an object names, so that a client knows it only once it has asked. */
     public void setSilentRule(@Nullable String rule) {
         silentRule = rule;
+    }
+
+    /** An object then travels as if it had so many bytes more. It evens out a size that the seed does not decide. */
+    public void setPadding(ToIntBiFunction<String, byte[]> byKeyAndContents) {
+        padder = byKeyAndContents;
     }
 
     /** Nodes that start from now on reach the store at this address. With none, nothing tells it from another. */
@@ -418,9 +426,13 @@ public final class SimBucket {
                 });
             }
             putBytes += contents.length;
+            int padding = padder.applyAsInt(key, contents);
+            if (padding > 0) {
+                paddings.put(root + key, padding);
+            }
             return patience.run(
-                    contents.length,
-                    allowed -> send(Verb.PUT, key, speed.put(), contents.length, allowed, () -> {
+                    contents.length + padding,
+                    allowed -> send(Verb.PUT, key, speed.put(), contents.length + padding, allowed, () -> {
                         byte[] earlier = objects.put(root + key, contents);
                         storedAtNs.putIfAbsent(root + key, world.nowNs());
                         if (earlier == null
@@ -455,7 +467,8 @@ public final class SimBucket {
         public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
             require(offset >= 0 && length > 0, "a range has bytes");
             byte[] now = objects.get(root + key);
-            long bytes = now == null ? 0 : Math.clamp(now.length - offset, 0, length);
+            long bytes =
+                    now == null ? 0 : Math.clamp(now.length + paddings.getOrDefault(root + key, 0) - offset, 0, length);
             return send(
                     Verb.GET,
                     key,
