@@ -1,6 +1,6 @@
 # hang-2012: nothing moved a partition's copies off starved machines
 
-**Fixed** in 0.8.0, **where there is a spare indexer. Found by** a tester, a model, at full size, where the weakest partition set the rate of all searches.
+**Open in part:** 0.8.0 fixes it only where there is a spare indexer. **Found by** a tester, a model, at full size, where the weakest partition set the rate of all searches.
 
 **Cause.** The coordinator replaced only an indexer that was down.
 
@@ -12,3 +12,4 @@ The copy's own load may have been the cause, so the indexer that was left gets n
 **Cost.** A timer every 200 ms. An overloaded copy may move once to each spare in an hour, for nothing.
 
 **Tests.** `LayoutChangesTest.aPartitionLeavesStarvedMachinesForIdleOnes`, and two cases of `ReplicaMoverTest`.
+`LayoutChangesTest.aPartitionLeavesStarvedMachinesWhereNoneIsIdle` is expected to fail.

@@ -3,6 +3,7 @@ package dev.shardlog.writer.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
+import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -461,6 +462,18 @@ class FeedCreditTest {
         feed(SPEED * 7 / 10, 30);
         assertThat(turnedAway).isZero();
         assertThat(second.recovering).isFalse();
+    }
+
+    /** The writer has restarted too. The copies have 24 s of work, and the feed leaves them a fifth of their time for it. */
+    @Test
+    @KnownBug(id = "hang-2004", failsWith = "no copy has caught up")
+    void aSteadyFeedYieldsWhileAllCopiesAreFarBehind() {
+        tail = 24L * SPEED;
+        replicas.forEach(replica -> replica.recovering = true);
+        assertThat(feed(SPEED * 8 / 10, 60)).isPositive();
+        assertThat(replicas)
+                .withFailMessage("no copy has caught up in a minute, and %d entries were turned away", turnedAway)
+                .anyMatch(replica -> !replica.recovering);
     }
 
     /** A copy with nothing to do shows no speed, and one that works off its backlog shows some. */

@@ -16,6 +16,7 @@ import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimConsumer;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
@@ -278,14 +279,26 @@ final class LayoutChangesTest {
 
     @Test
     void aPartitionLeavesStarvedMachinesForIdleOnes() {
+        assertThatAPartitionLeavesStarvedMachines(1);
+    }
+
+    /** Two partitions use all four indexers, so they would have to exchange a copy. */
+    @Test
+    @KnownBug(id = "hang-2012", failsWith = "has only starved copies")
+    void aPartitionLeavesStarvedMachinesWhereNoneIsIdle() {
+        assertThatAPartitionLeavesStarvedMachines(2);
+    }
+
+    private static void assertThatAPartitionLeavesStarvedMachines(int partitions) {
         World world = new World(1);
         world.wires().skipEncoding();
         SimCluster cluster = new SimCluster(
                 world, new SimCluster.Shape(2, 1, 1, 1, 3, 1, 4, Duration.ofMinutes(1)), SimCluster.BROKERS, 3);
         cluster.awaitGreen();
-        world.await(new Clients(cluster).commit(new SettingsCommand.Configure(null, null, 2, 1)));
+        world.await(new Clients(cluster).commit(new SettingsCommand.Configure(null, null, 2, partitions)));
         world.runFor(Duration.ofSeconds(2));
         cluster.awaitGreen();
+        assertThat(cluster.state().layout().partitions()).hasSize(partitions);
         List<String> starved = cluster.state().layout().replicasOf(0);
         assertThat(starved).hasSize(2);
 
@@ -295,8 +308,10 @@ final class LayoutChangesTest {
             world.runFor(Duration.ofMillis(100));
         }
 
-        assertThat(cluster.state().layout().replicasOf(0))
-                .as("the partition's indexers after two minutes")
-                .anyMatch(name -> !starved.contains(name));
+        for (Partition partition : cluster.state().layout().partitions()) {
+            assertThat(partition.replicas())
+                    .withFailMessage("after two minutes, %s has only starved copies", partition)
+                    .anyMatch(name -> !starved.contains(name));
+        }
     }
 }
