@@ -56,3 +56,29 @@ A further tester followed these, and four from the checks of 0.7.0. Its fixes ha
 | `RunTest.partsShareARunAndMergeIntoOneReport` failed once | Not followed. It now reports the error that it had dropped |
 
 Twenty-one odd documents also went through `export` and `load`, `restore` and `reindex`, and kept their bytes and versions.
+
+## Around the fixes of the old losses and the outages
+
+The testers were models, on real processes, at loads of 50 to 300, so no wait was judged. Before the fixes, one aimed at the changes for speed, and one kept a record of the core: 14 runs, with 1.56 million acknowledged writes. Neither found a bug. The third followed the leads above.
+
+| Fixes | Found |
+|---|---|
+| loss-1, 857, 858, 1620, wrong-35, 2270, 2271 | hang-2730, in the fix of loss-1. loss-251 and loss-857 were only read |
+| The Java client's window, costly backlogs, jobs and `load` | hang-2740, in the fix of hang-2010, and loss-2741 |
+| Witnesses and takeovers | hang-2760 and hang-2761, both in the quorums. hang-1614 and hang-2590 were only read |
+| Synced checkpoints, held searches, aliases, the coordinator's sweep | security-2770, in the fix of security-2003. hang-2009, 2012 and 2361 were only read |
+
+Those mends had no tester of their own, nor had hang-1110, 1612, 2591 and 2750.
+
+Three changed checks are weaker than before. `bench` counts the Java client's own refusals, so their p99 no longer judges the cluster's. In an overload its probes have a token of their own. `LateWitnessTest` no longer tries a late service or indexer for a false alarm.
+
+Leads that nobody has followed:
+
+- `_reindex` from an index that is being restored answers 200 with what has been copied so far.
+- After an accepted loss of the whole log, a restore to an instant in the gap says falsely that the index had no documents.
+- The trial in `Effects.planRejection` may repeat a write that was applied early.
+- A coordinator remembers the bucket's label for a minute, and may delete dead objects while `move-bucket` copies them.
+- Reads that the Java client drops from its own line renew its limit.
+- The chart gives writers no lasting disk, so `recover` there may always need `--lost` for them.
+- `GroupSearch.unpack` counts a source both packed and whole. `Laggards.starved` has no limit in time.
+- While disks filled, health said for 8 s that no writes were taken, and 10,000 were.
