@@ -4,9 +4,12 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.feed.MetadataProtocol;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Block;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.testkit.SimBucket;
@@ -30,19 +33,21 @@ class BrokenShardTest {
         scene.until("it has moved", () -> scene.open(0).backend().equals(OBJECTS));
         Segment second = scene.open(0);
 
-        // It falls back, and ends that segment at length 0. The link is late, and the brokers hear nothing.
+        // It falls back, and ends that segment at length 0. The link is late, and the brokers hear only its trials.
         Wires.Rule link = scene.world
                 .wires()
                 .hold(message -> !message.answer()
                         && message.request() instanceof MetadataProtocol.CommitCommand commit
                         && commit.command() instanceof ChainCommand.Extend extend
                         && !extend.links().isEmpty());
-        Wires.Rule unheard = scene.world.wires().drop(scene.between(writer, "broker", false));
+        Wires.Rule unheard =
+                scene.world.wires().drop(scene.between(writer, "broker", false).and(BrokenShardTest::appendsLog));
         scene.until("it has cut", () -> link.hits() > 0);
 
         // The checkpoint is confirmed after all.
         slow.lift();
         scene.runMillis(10_000);
+        assertThat(unheard.hits()).isPositive();
         assertThat(scene.shard(0).chain().find(first.id())).isNotNull();
         scene.cluster.node(writer).kill();
         link.lift();
@@ -53,6 +58,14 @@ class BrokenShardTest {
         scene.cluster.reboot(writer);
         assertThat(call.await().position()).isZero();
         assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    /** A writer falls back only to brokers that pass a trial, which is one block of 64 bytes. */
+    private static boolean appendsLog(Wires.Message message) {
+        int trialBytes = Block.of(Chain.copyId(0, -1), 0, 1, new byte[64]).size();
+        return message.request() instanceof AppendBlocks append
+                && append.blocks().length > 0
+                && append.blocks().length != trialBytes;
     }
 
     @Test

@@ -40,8 +40,11 @@ class UnheardDeletionTest {
             {"actions":[{"add":{"index":"next","alias":"live"}},{"remove_index":{"index":"shop"}}]}""";
 
     private final World world = new World(1);
+
+    /** Two object logs are a quorum of witnesses for a writer that is cut off from all others. */
     private final SimCluster cluster =
-            new SimCluster(world, new SimCluster.Shape(4, 3, 1, 1, 3, 1, 2, Duration.ofDays(1)), BROKERS);
+            new SimCluster(world, new SimCluster.Shape(4, 3, 1, 1, 3, 2, 2, Duration.ofDays(1)), BROKERS);
+
     private final Http http;
     private final Producer producer;
 
