@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
@@ -25,7 +26,10 @@ import java.util.stream.Stream;
 public final class Copies {
     private static final int WANTED = 3;
 
-    private static final Pattern WAIT = Pattern.compile("waits for a sound copy of position (\\d+) of shard (\\d+)");
+    /** An announced segment has no positions yet, so a wait for it names an offset. */
+    private static final Pattern WAIT = Pattern.compile(
+            "waits for a sound copy of "
+                    + "(?:position (?<position>\\d+) of shard (?<shard>\\d+)|offset (?<offset>\\d+) of segment (?<segment>[\\d-]+))");
 
     private Copies() {}
 
@@ -86,8 +90,31 @@ public final class Copies {
                 .toList();
         return !waits.isEmpty()
                 && waits.stream()
-                        .allMatch(wait -> isGone(
-                                cluster, history, Integer.parseInt(wait.group(2)), Long.parseLong(wait.group(1))));
+                        .allMatch(wait -> wait.group("shard") == null
+                                ? isGoneFromAnnounced(
+                                        cluster, history, wait.group("segment"), Long.parseLong(wait.group("offset")))
+                                : isGone(
+                                        cluster,
+                                        history,
+                                        Integer.parseInt(wait.group("shard")),
+                                        Long.parseLong(wait.group("position"))));
+    }
+
+    /** Nobody was told of it if every write that is known lies before the open segment, or in a sound block of that. */
+    private static boolean isGoneFromAnnounced(SimCluster cluster, History history, String id, long offset) {
+        for (Shard shard : cluster.state().shards()) {
+            Segment announced = shard.chain().announced();
+            if (announced != null && announced.id().toString().equals(id)) {
+                Segment open = requireNonNull(shard.chain().open());
+                BitSet sound = new BitSet();
+                soundBlocks(cluster, open).forEach(block -> sound.set((int) block.offset(), (int) block.nextOffset()));
+                return history.records(shard.number()).stream()
+                                .allMatch(record -> record.position() < open.start()
+                                        || sound.get((int) open.offsetOf(record.position())))
+                        && soundBlocks(cluster, announced).noneMatch(block -> block.offset() == offset);
+            }
+        }
+        return false;
     }
 
     private static boolean isGone(SimCluster cluster, History history, int shard, long position) {
