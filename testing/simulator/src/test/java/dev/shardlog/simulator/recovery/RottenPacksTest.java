@@ -18,6 +18,7 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.simulator.durability.TwoBrokersLostTest;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
@@ -132,6 +133,34 @@ final class RottenPacksTest {
                 .isTrue();
         assertThat(scene.shard(0).chain().gaps().getFirst()).isEqualTo(new Gap(1, 2));
         assertThat(scene.call(0).await().position()).isEqualTo(3 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    @KnownBug(id = "loss-2780", failsWith = "[Gap[from=1, to=1099511627777]]")
+    void aPackThatIsGoneCostsNoLaterWrite() {
+        Scene scene = written(0);
+        String pack = packedWrite(scene);
+        packedWrite(scene);
+        scene.cluster.bucket().lose(pack);
+        acceptLoss(scene, losing(scene, Role.values()));
+
+        assertThat(scene.shard(0).chain().gaps()).containsExactly(new Gap(1, 2), new Gap(3, 3 + Gap.AFTER_RECOVERY));
+        assertThat(scene.call(0).await().position()).isEqualTo(3 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    @KnownBug(id = "loss-2780", failsWith = "[Gap[from=0, to=1099511627776]]")
+    void norDoesThePackWithTheOpening() {
+        Scene scene = written(0);
+        List<String> first =
+                scene.cluster.bucket().keys(Keys.sparesOf(scene.open(0).id()));
+        packedWrite(scene);
+        packedWrite(scene);
+        first.forEach(scene.cluster.bucket()::lose);
+        acceptLoss(scene, losing(scene, Role.values()));
+
+        assertThat(scene.shard(0).isOpen()).isTrue();
+        assertThat(scene.shard(0).chain().gaps()).containsExactly(new Gap(0, 1), new Gap(3, 3 + Gap.AFTER_RECOVERY));
     }
 
     @Test
