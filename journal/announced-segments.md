@@ -34,4 +34,4 @@ may have held acknowledged writes, and its shard waits, as it does for an open s
 It now also excuses it where no broker has a block of the announced segment, and the open one holds every write from its start on that a client was told of, and every offset below them, its checkpoint's too.
 A first version compared only how far the open segment reached. An independent reviewer (a model) agreed that the wait is needed, but showed that this could hide a hole, or other writes at the same positions. Fewer than one seed in a hundred may end in such a wait, as before.
 
-That excuse is gone again. The witnesses now prove such a segment empty ([hang-10](bugs/hang-10.md)), so a wait for one fails its seed.
+That excuse went while witnesses proved such a segment empty. [loss-730](bugs/loss-730.md) took that proof out, and the excuse [is back](bugs/test-2701.md).

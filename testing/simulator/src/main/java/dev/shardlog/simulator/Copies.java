@@ -3,15 +3,19 @@ package dev.shardlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Batch;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.format.Bundle;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.StoredBlocks;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -26,10 +30,9 @@ import java.util.stream.Stream;
 public final class Copies {
     private static final int WANTED = 3;
 
-    /** An announced segment has no positions yet, so a wait for it names an offset. */
+    /** An announced segment has no positions yet. */
     private static final Pattern WAIT = Pattern.compile(
-            "waits for a sound copy of "
-                    + "(?:position (?<position>\\d+) of shard (?<shard>\\d+)|offset (?<offset>\\d+) of segment (?<segment>[\\d-]+))");
+            "waits for a sound copy of (?:position (\\d+) of shard (\\d+)|offset 0 of segment ((\\d+)-\\d+-\\d+))");
 
     private Copies() {}
 
@@ -90,31 +93,13 @@ public final class Copies {
                 .toList();
         return !waits.isEmpty()
                 && waits.stream()
-                        .allMatch(wait -> wait.group("shard") == null
-                                ? isGoneFromAnnounced(
-                                        cluster, history, wait.group("segment"), Long.parseLong(wait.group("offset")))
-                                : isGone(
+                        .allMatch(wait -> wait.group(1) != null
+                                ? isGone(
                                         cluster,
                                         history,
-                                        Integer.parseInt(wait.group("shard")),
-                                        Long.parseLong(wait.group("position"))));
-    }
-
-    /** Nobody was told of it if every write that is known lies before the open segment, or in a sound block of that. */
-    private static boolean isGoneFromAnnounced(SimCluster cluster, History history, String id, long offset) {
-        for (Shard shard : cluster.state().shards()) {
-            Segment announced = shard.chain().announced();
-            if (announced != null && announced.id().toString().equals(id)) {
-                Segment open = requireNonNull(shard.chain().open());
-                BitSet sound = new BitSet();
-                soundBlocks(cluster, open).forEach(block -> sound.set((int) block.offset(), (int) block.nextOffset()));
-                return history.records(shard.number()).stream()
-                                .allMatch(record -> record.position() < open.start()
-                                        || sound.get((int) open.offsetOf(record.position())))
-                        && soundBlocks(cluster, announced).noneMatch(block -> block.offset() == offset);
-            }
-        }
-        return false;
+                                        Integer.parseInt(wait.group(2)),
+                                        Long.parseLong(wait.group(1)))
+                                : isAnnouncedAndGone(cluster, history, Integer.parseInt(wait.group(4)), wait.group(3)));
     }
 
     private static boolean isGone(SimCluster cluster, History history, int shard, long position) {
@@ -122,6 +107,34 @@ public final class Copies {
         long offset = open.offsetOf(position);
         return history.records(shard).stream().allMatch(record -> record.position() < position)
                 && soundBlocks(cluster, open).noneMatch(block -> block.offset() == offset);
+    }
+
+    /** No block of it is left, and the segment before it has every write from its start on that anybody was told of, with no hole below them. */
+    private static boolean isAnnouncedAndGone(SimCluster cluster, History history, int shard, String id) {
+        Chain chain = cluster.state().shard(shard).chain();
+        Segment announced = chain.announced();
+        Segment open = chain.open();
+        if (announced == null || open == null || !announced.id().toString().equals(id)) {
+            return false;
+        }
+        BitSet offsets = new BitSet();
+        soundBlocks(cluster, open).forEach(block -> offsets.set((int) block.offset(), (int) block.nextOffset()));
+        List<LogRecord> kept = new ArrayList<>();
+        soundBlocks(cluster, open)
+                .filter(block -> block.offset() >= open.openingLength())
+                .map(block -> new Batch(open.positionAfter(block.offset()), block))
+                .forEach(batch -> batch.decode(batch.position(), batch.next(), kept));
+        return soundBlocks(cluster, announced).findAny().isEmpty()
+                && history.records(shard).stream()
+                        .filter(told -> told.position() >= open.start())
+                        .allMatch(told -> open.offsetOf(told.position()) < offsets.nextClearBit(0)
+                                && kept.stream().anyMatch(record -> isSame(record, told)));
+    }
+
+    private static boolean isSame(LogRecord one, LogRecord other) {
+        return one.position() == other.position()
+                && one.timestamp() == other.timestamp()
+                && Arrays.equals(one.write().doc(), other.write().doc());
     }
 
     private static Stream<Block> soundBlocks(SimCluster cluster, Segment segment) {
